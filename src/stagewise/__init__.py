@@ -7,7 +7,8 @@ randomness only through a `transport.host.Host`, which the simulator replaces.
     Open attempts         coordinator.window           coordinator.seal
     Shares and deadlines  verifier.attempt.shares      verifier.scheduling
     Flow and seal         verifier.attempt.flow        detection.hand_offs
-    Reduce                verifier.attempt.reduction   detection.audits, detection.uploads
+    Reduce                verifier.attempt.reduction   detection.uploads
+    Audits and probes     verifier.audits              detection.votes, detection.worker_states
     Prepare and commit    verifier.durability          training, storage.record_rules
 """
 

@@ -12,14 +12,12 @@ import numpy as np
 from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import RunConfig
 from stagewise.coordinator.health import HealthMonitor
-from stagewise.coordinator.paths import compute_confirmed_prefix_lengths, merge_prefix_lengths
 from stagewise.coordinator.seal import AttemptSeal
 from stagewise.coordinator.stage_caller import AttemptRefusedError, StageCaller
 from stagewise.coordinator.strikes import StrikeRecorder
 from stagewise.coordinator.throughput import estimate_attempt_seconds
 from stagewise.coordinator.validation import create_validation
 from stagewise.data.sampler import Sampler
-from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled, get_path_length
 from stagewise.protocol.records import (
     ROUTES_FORMAT_VERSION,
     AttemptId,
@@ -34,19 +32,19 @@ from stagewise.protocol.status import DIVERGENCE_PREFIX, REPAIR_ADVICE, Stall
 from stagewise.protocol.trusted import (
     Abort,
     Aborted,
+    AuditReport,
+    FinishAudits,
     FlowReport,
     Plan,
     Prepare,
     Prepared,
     Reduce,
     ReduceReport,
-    StageMessage,
 )
 from stagewise.storage.blobs import create_blob_id
 from stagewise.storage.errors import RecordError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR
-from stagewise.transport.connection import Reply
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
 
@@ -120,10 +118,8 @@ class Attempt:
             assert self.refusal is not None
             return await self._refuse_attempt(self.refusal)
         try:
-            reports = await self._reduce_gradients(seal)
-            self._end_phase("reduce")
-            commit = await self._prepare_step(seal, reports)
-            await self._commit_step(commit, reports)
+            while not await self._try_commit(seal):
+                pass
         except AttemptRefusedError as error:
             self._has_too_few = isinstance(error, _TooFewAdmittedError)
             await self._refuse_attempt(error.stall)
@@ -170,61 +166,22 @@ class Attempt:
         await self._record_evictions(reports)
         return AttemptSeal(len(self._sample_ids), reports)
 
-    async def _reduce_gradients(self, seal: AttemptSeal) -> list[ReduceReport]:
-        """Return the reports of the first round that changes and requests nothing."""
+    async def _try_commit(self, seal: AttemptSeal) -> bool:
+        """Run one round, and commit unless it removes a microbatch or an eviction overlaps it."""
+        eviction_count = len(self._ledger.state.evictions)
         seal.remove_evicted(self._ledger.state.evictions)
-        while True:
-            admitted = seal.admitted
-            self._check_admitted_count(seal)
-            requests = [
-                Reduce(self._id, stage_index, admitted) for stage_index in self._stage_indices
-            ]
-            reports = await self._caller.call_stages(requests, ReduceReport)
-            await self._record_evictions(reports)
-            seal.apply_round(reports)
-            source_count = max(report.requested_source_count for report in reports)
-            requested = [report.requested_prefix_lengths for report in reports]
-            if needs_settling := source_count > 0 or any(requested):
-                count = min(source_count, len(seal.routes))
-                sources = self._host.random.sample(seal.admitted, count)
-                await self._settle_penalties(requested, sources)
-            seal.remove_evicted(self._ledger.state.evictions)
-            if seal.admitted == admitted and not needs_settling:
-                return reports
-
-    async def _settle_penalties(
-        self, requested: list[dict[int, int]], microbatches: list[int]
-    ) -> list[int]:
-        """Audit the `requested` prefixes and the whole paths of `microbatches`, then settle.
-
-        Return those of `microbatches` that are confirmed.
-        """
-        path_length = get_path_length(len(self._stage_indices))
-        lengths = merge_prefix_lengths([*requested, dict.fromkeys(microbatches, path_length)])
-        confirmed = compute_confirmed_prefix_lengths(await self._audit_paths(lengths))
-        requests = [Settle(self._id, index, confirmed) for index in self._stage_indices]
-        replies = await self._call_stages(requests, Settled([]))
-        await self._record_evictions(replies)
-        if self._seal is not None:
-            for reply in replies:
-                self._seal.excuse_violations(reply.excused_violations)
-        return [index for index in microbatches if confirmed.get(index) == path_length]
-
-    async def _audit_paths(self, lengths: dict[int, int]) -> list[PathReport]:
-        is_refused = self.refusal is not None
-        # Without their verdicts, the workers that left too few microbatches would do so again.
-        has_timeout = is_refused and not self._has_too_few
-        requests = [
-            AuditPaths(self._id, index, lengths, is_refused, has_timeout)
-            for index in self._stage_indices
-        ]
-        return await self._call_stages(requests, PathReport())
-
-    async def _call_stages(self, requests: Sequence[StageMessage], default: Reply) -> list[Reply]:
-        """Once the attempt is refused, `default` replaces the reply of a stage that fails."""
-        if self.refusal is None:
-            return await self._caller.call_stages(requests, type(default))
-        return await self._caller.call_reachable_stages(requests, default)
+        self._check_admitted_count(seal)
+        admitted = seal.admitted
+        requests = [Reduce(self._id, stage_index, admitted) for stage_index in self._stage_indices]
+        reports = await self._caller.call_stages(requests, ReduceReport)
+        await self._record_evictions(reports)
+        seal.apply_round(reports)
+        async with self._strikes.commit_lock:
+            if seal.admitted != admitted or len(self._ledger.state.evictions) != eviction_count:
+                return False
+            self._end_phase("reduce")
+            await self._commit_step(await self._prepare_step(seal, reports), reports)
+        return True
 
     async def _prepare_step(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> Commit:
         """Have every stage store its next state. Return the record that would commit it."""
@@ -236,9 +193,8 @@ class Attempt:
             raise AttemptRefusedError(None, DIVERGENCE_PREFIX + cause)
         routes = self._encode_routes(seal)
         routes_id = create_blob_id(self._id.number, routes)
-        is_confirmed = all(report.are_results_confirmed for report in reports)
         requests = [
-            Prepare(self._id, index, state.length, gradient_norm, {}, is_confirmed)
+            Prepare(self._id, index, state.length, gradient_norm, {})
             for index in self._stage_indices
         ]
         requests[-1].attachments[routes_id] = routes
@@ -279,15 +235,10 @@ class Attempt:
 
     async def _refuse_attempt(self, stall: Stall) -> None:
         """Keep the evidence of this attempt, at every stage that can still store it."""
-        self.refusal, admitted = stall, []
-        if self._seal is not None and self._has_too_few:
-            self._seal.remove_evicted(self._ledger.state.evictions)
-            admitted = self._seal.admitted
-        reports = await self._audit_paths({})
-        requested = [report.requested_prefix_lengths for report in reports]
-        clean = await self._settle_penalties(requested, admitted)
+        self.refusal = stall
+        clean, tainted = await self._finish_audits()
         length = self._ledger.state.length
-        requests = [Abort(self._id, index, length, clean) for index in self._stage_indices]
+        requests = [Abort(self._id, index, length, clean, tainted) for index in self._stage_indices]
         replies = await self._caller.call_reachable_stages(
             requests, Aborted(None, [], "a verifier failed")
         )
@@ -300,6 +251,21 @@ class Attempt:
         await self._ledger.append(
             Refusal(self._assign_step(), stall.cause, stall.stage_index, detectors, unix_time)
         )
+
+    async def _finish_audits(self) -> tuple[list[int], list[int]]:
+        """Return the values of `Abort.clean` and `Abort.tainted`."""
+        admitted = []
+        if self._seal is not None and self._has_too_few:
+            self._seal.remove_evicted(self._ledger.state.evictions)
+            admitted = self._seal.admitted
+        # Without their verdicts, the workers that left too few microbatches would do so again.
+        requests = [
+            FinishAudits(self._id, index, admitted, has_timeout=not self._has_too_few)
+            for index in self._stage_indices
+        ]
+        reports = await self._caller.call_reachable_stages(requests, AuditReport([], []))
+        clean = set(admitted).intersection(*(report.confirmed for report in reports))
+        return sorted(clean), sorted({index for report in reports for index in report.tainted})
 
     def _explain_removals(self, stall: Stall, replies: Sequence[Aborted]) -> Stall:
         """Name what the audits found. If no worker is at fault, the model is."""
@@ -330,7 +296,7 @@ class Attempt:
         return self._caller.describe_wait(asyncio.get_running_loop().time() - self.start_time)
 
     async def _record_evictions(
-        self, reports: Iterable[FlowReport | ReduceReport | Settled | Aborted]
+        self, reports: Iterable[FlowReport | ReduceReport | Aborted]
     ) -> None:
         decisions = (decision for report in reports for decision in report.eviction_decisions)
         await self._strikes.record_evictions(decisions)

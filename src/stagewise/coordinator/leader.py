@@ -24,11 +24,9 @@ from stagewise.coordinator.placement import (
 from stagewise.coordinator.public_text import hide_private_text
 from stagewise.coordinator.rebalancing import compute_typical_uplink
 from stagewise.coordinator.registry import WorkerRegistry
-from stagewise.coordinator.retest_wait import RetestWait
 from stagewise.coordinator.snapshots import create_release, find_due_adoption
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
 from stagewise.coordinator.strikes import StrikeRecorder
-from stagewise.coordinator.throughput import estimate_attempt_seconds
 from stagewise.coordinator.window import AttemptWindow
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import (
@@ -94,7 +92,6 @@ class Leader:
         self._registry = WorkerRegistry(ledger, host.random, self._list_stage_reports)
         self._refusal_count = 0
         self._retry_time = 0.0
-        self._retest_wait = RetestWait()
         self._attempt_end_time = asyncio.get_running_loop().time()
         self._window = AttemptWindow(self._record_attempt_end)
         # Reports from before the last refusal or assignment say nothing about the next attempt.
@@ -140,7 +137,6 @@ class Leader:
             stall = stall or oldest.describe_wait()
         elif not oldest and now > self._attempt_end_time + UNEXPLAINED_STALL_SECONDS:
             stall = stall or self._find_lagging_owner(self._required_ledger_length)
-            stall = stall or self._find_awaited_retest()
         return stalls or ([stall] if stall else [])
 
     def list_faults(self) -> list[str]:
@@ -207,7 +203,6 @@ class Leader:
             await self._record_settings()
         while True:
             await self._wait_until_ready()
-            self._retest_wait.end_wait(asyncio.get_running_loop().time())
             state, training = self._ledger.state, self._config.training
             self._sampler.follow_periods(state.data_periods)
             uplink = compute_typical_uplink(self._list_stage_reports())
@@ -270,25 +265,7 @@ class Leader:
         if self._registry.has_due_moves:
             # The reports must include the strikes of the last attempt.
             return not self._window and self._has_current_reports(self._ledger.state.length)
-        return self._is_ready() and not self._update_retest_wait()
-
-    def _update_retest_wait(self) -> bool:
-        """Return whether the next attempt, which could otherwise open, waits for a retest."""
-        if self._find_awaited_retest() is None:
-            return False
-        now = asyncio.get_running_loop().time()
-        seconds = estimate_attempt_seconds(self._ledger.state.recent_steps)
-        self._retest_wait.begin_wait(now, seconds, self._config.scheduling.task_timeout_seconds)
-        return self._retest_wait.is_waiting(now)
-
-    def _find_awaited_retest(self) -> Stall | None:
-        number = self._ledger.state.attempt_count
-        if (oldest := self._window.oldest) is not None:
-            number = oldest.plan.id.number + len(self._window)
-        for index, report in enumerate(self._list_stage_reports()):
-            if report and number > (report.max_attempt_number or number):
-                return Stall(index, "the next attempt waits for the retest of a worker")
-        return None
+        return self._is_ready()
 
     def _plan_placements(self) -> PlacementPlan:
         state = self._ledger.state

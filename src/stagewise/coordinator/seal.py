@@ -5,7 +5,7 @@ form an unbroken chain, and no evicted worker is on its route. The set only ever
 """
 
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 import msgspec
 
@@ -50,17 +50,14 @@ class AttemptSeal:
         for stage_index, report in enumerate(reports):
             for index in report.rejected:
                 self._remove_microbatch(index, stage_index)
+            for index in report.tainted:  # Its flag is a worker's fault, and uses up no retry.
+                self._flags.pop(index, None)
             for index, added in report.added_workers.items():
                 if (route := self.routes.get(index)) is not None:
                     # A worker of an earlier round has no bytes in the step if its upload failed.
                     hop = self._flow_hops[stage_index][index]
                     workers = tuple(dict.fromkeys((*hop.workers, *added)))
                     route[stage_index] = msgspec.structs.replace(hop, workers=workers)
-
-    def excuse_violations(self, microbatches: Iterable[int]) -> None:
-        """The flags of `microbatches` are a worker's fault, and use up no retry."""
-        for index in microbatches:
-            self._flags.pop(index, None)
 
     def find_worst_stage(self) -> tuple[int, int]:
         """Return the stage that removed the most microbatches, and their count."""

@@ -6,19 +6,18 @@ from typing import Any
 
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.paths import AuditPaths
 from stagewise.protocol.records import Placement
 from stagewise.protocol.status import Stall
-from stagewise.protocol.trusted import Abort, Plan, Prepare, Reduce, StageMessage
+from stagewise.protocol.trusted import Abort, FinishAudits, Plan, Prepare, Reduce, StageMessage
 from stagewise.transport.connection import Reply
 from stagewise.transport.peers import Peers
 
 AWAITED_WORK = {
     Plan: "the forward and backward passes",
     Reduce: "the uploads and audits",
-    AuditPaths: "the audits of hand-offs",
     Prepare: "the storage of the step",
-    Abort: "the audits of a refusal",
+    FinishAudits: "the audits of a refusal",
+    Abort: "the storage of a refusal",
 }
 
 

@@ -3,10 +3,9 @@
 import asyncio
 from collections.abc import Iterable
 
-import msgspec
-
 from stagewise.coordinator.health import POLL_SECONDS
-from stagewise.detection.eviction_policy import WorkerRecord, decide_eviction
+from stagewise.detection.worker_record import decode_record
+from stagewise.detection.worker_states import decide_eviction
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import EvictionDecision, Strikes, create_eviction
 from stagewise.protocol.strikes import PendingStrikes, WatchStrikes
@@ -25,6 +24,8 @@ class StrikeRecorder:
         """While it is held, the ledger's state has every strike that was appended."""
         self.eviction_lock = asyncio.Lock()
         """The same for evictions."""
+        self.commit_lock = asyncio.Lock()
+        """Held from an attempt's last round to its commit, which an eviction would refuse."""
 
     async def record_strikes(self, peers: Peers, verifier: str) -> None:
         """Run until cancelled. The health monitor closes the connection of a silent `verifier`."""
@@ -50,7 +51,7 @@ class StrikeRecorder:
         """Append those of `decisions` that the ledger does not have."""
         if not (by_worker := {decision.worker_id: decision for decision in decisions}):
             return
-        async with self.eviction_lock:
+        async with self.commit_lock, self.eviction_lock:
             evicted = self._ledger.state.evictions
             if missing := [item for key, item in by_worker.items() if key not in evicted]:
                 await self._ledger.append(create_eviction(missing, self._host.get_unix_time()))
@@ -59,7 +60,7 @@ class StrikeRecorder:
         """Evict the workers whose last strike came when no attempt could report it."""
         state = self._ledger.state
         decisions = [
-            decide_eviction(worker_id, _decode_record(record))
+            decide_eviction(worker_id, decode_record(record))
             for worker_id, record in state.worker_records.items()
             if worker_id not in state.evictions
         ]
@@ -68,8 +69,4 @@ class StrikeRecorder:
 
 def has_later_strike(first: bytes, second: bytes) -> bool:
     """Return whether the encoded `WorkerRecord` `first` has a strike that `second` lacks."""
-    return _decode_record(first).last_strike_attempt > _decode_record(second).last_strike_attempt
-
-
-def _decode_record(record: bytes) -> WorkerRecord:
-    return msgspec.msgpack.decode(record, type=WorkerRecord) if record else WorkerRecord()
+    return len(decode_record(first).strike_attempts) > len(decode_record(second).strike_attempts)

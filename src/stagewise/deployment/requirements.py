@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from stagewise.config import RunConfig
-from stagewise.detection.audits.auditor_count import compute_auditor_count
+from stagewise.detection.auditor_count import compute_auditor_count
 from stagewise.detection.membership import compute_quorum
 from stagewise.model.layout import create_layout
 from stagewise.storage.footprint import (
@@ -77,13 +77,8 @@ def _estimate_stage(
     layout = create_layout(config.model, stage_index)
     hand_offs = sizes.hand_offs * (1 - (layout.is_first + layout.is_last) / 2)
     quorum = compute_quorum(worker_count, worker_count, config.verification)
-    auditor_count = compute_auditor_count(quorum.size, worker_count - 1)
-    # Each auditor downloads the operands, the results and the upload.
-    audits = (
-        config.verification.audit_fraction
-        * auditor_count
-        * (2 * hand_offs + worker_count * sizes.upload)
-    )
+    auditor_count = compute_auditor_count(config.verification, quorum.size, worker_count - 1)
+    audits = config.verification.audit_fraction * auditor_count * hand_offs
     verifier = Requirements(
         memory_bytes=footprint.memory_bytes,
         disk_bytes=footprint.disk_bytes,

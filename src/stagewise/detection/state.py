@@ -6,11 +6,11 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from stagewise.detection.eviction_policy import DecayingScore, WorkerRecord
 from stagewise.detection.hand_offs.baseline import Baseline, Moments, Statistics
+from stagewise.detection.worker_record import WorkerRecord, decode_record
 from stagewise.protocol.records import Evidence
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 VERSION_3_THRESHOLD = 20.0
 VERSION_3_STRIKE_SCORE = 4
 """The strike score that corresponds to `VERSION_3_THRESHOLD`."""
@@ -24,20 +24,20 @@ class DetectorState(msgspec.Struct):
     format_version: int = FORMAT_VERSION
     baselines: tuple[Baseline, Baseline] = (Baseline(), Baseline())
     """Forward and backward."""
-    claim_log_norm: float | None = None
-    """The running average of `compute_claim_log_norm`."""
     records: dict[int, WorkerRecord] = {}
     """By worker ID. A worker without a failure has none."""
     members: dict[int, int] | None = None
     """See `membership.Members`. None before the first commit."""
-    loaded_version: int | None = None
-    """The weight version at which a verifier last loaded the stage."""
     replaced_members: dict[int, int] = {}
     """The former `members` that newcomers have replaced. See `membership.restore_members`."""
 
 
 class _Header(msgspec.Struct):
     format_version: int
+
+
+class _Version4(msgspec.Struct):
+    records: dict[int, msgspec.Raw]
 
 
 class _Version3Scores(msgspec.Struct, array_like=True):
@@ -76,17 +76,24 @@ def encode_state(state: DetectorState) -> bytes:
 def decode_state(data: bytes) -> DetectorState:
     try:
         version = msgspec.msgpack.decode(data, type=_Header).format_version
-        if version == FORMAT_VERSION:
-            return msgspec.msgpack.decode(data, type=DetectorState, dec_hook=_decode_array)
+        if version in (4, FORMAT_VERSION):
+            state = msgspec.msgpack.decode(data, type=DetectorState, dec_hook=_decode_array)
+            return _migrate_version_4(state, data) if version == 4 else state
         if version == 3:
             return _migrate_version_3(data)
     except msgspec.DecodeError as error:
         raise ValueError(f"the detector state is malformed: {error}") from error
-    raise ValueError(f"the detector state has version {version}, expected 3 or {FORMAT_VERSION}")
+    raise ValueError(f"the detector state has version {version}, expected 3 to {FORMAT_VERSION}")
+
+
+def _migrate_version_4(state: DetectorState, data: bytes) -> DetectorState:
+    old = msgspec.msgpack.decode(data, type=_Version4)
+    records = {worker_id: decode_record(record) for worker_id, record in old.records.items()}
+    return msgspec.structs.replace(state, format_version=FORMAT_VERSION, records=records)
 
 
 def _migrate_version_3(data: bytes) -> DetectorState:
-    """Keep the baselines, the pending evictions, and each worker's fraction of the threshold."""
+    """Keep the baselines, the pending evictions, and a strike for each high score."""
     old = msgspec.msgpack.decode(data, type=_Version3, dec_hook=_decode_array)
     directions = (old.forward, old.backward)
     forward, backward = map(_migrate_baseline, directions)
@@ -97,8 +104,8 @@ def _migrate_version_3(data: bytes) -> DetectorState:
         score = VERSION_3_STRIKE_SCORE * min(max(values) / VERSION_3_THRESHOLD, 1)
         evidence = Evidence("violation", min(steps), max(steps), score, VERSION_3_STRIKE_SCORE, "")
         # Evidence is permanent, and honest workers have had scores below one strike.
-        strike_score = DecayingScore(score, max(steps))
-        state.records[worker_id] = WorkerRecord(strike_score, evidence if score >= 1 else None)
+        if score >= 1:
+            state.records[worker_id] = WorkerRecord((max(steps),), evidence)
     # Honest workers have scores in the other tests too, so only their decisions carry over.
     others = [item.ranks.scores for item in directions]
     others.append(msgspec.msgpack.decode(old.uploads, type=_Version3Uploads).evidence)
@@ -106,7 +113,7 @@ def _migrate_version_3(data: bytes) -> DetectorState:
         for worker_id, evidence in scores.evictions.items():
             score = max(evidence.score, math.nextafter(evidence.threshold, math.inf))
             evidence = msgspec.structs.replace(evidence, score=score)
-            state.records[worker_id] = WorkerRecord(DecayingScore(VERSION_3_STRIKE_SCORE), evidence)
+            state.records[worker_id] = WorkerRecord((evidence.last_step,), evidence)
     return state
 
 

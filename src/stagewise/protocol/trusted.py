@@ -1,11 +1,11 @@
 """The messages of a step between trusted nodes, in the order in which a step uses them.
 
-    coordinator -> stage    Plan     -> FlowReport      HandOff and Seal pass between the stages
-    coordinator -> stage    Reduce   -> ReduceReport    repeated while the admitted set shrinks
-    coordinator -> stage    Prepare  -> Prepared        followed by a Commit record
-    coordinator -> stage    Abort    -> Aborted         followed by a Refusal record
+    coordinator -> stage    Plan          -> FlowReport      HandOff and Seal pass between stages
+    coordinator -> stage    Reduce        -> ReduceReport    repeated while the admitted set shrinks
+    coordinator -> stage    Prepare       -> Prepared        followed by a Commit record
+    coordinator -> stage    FinishAudits  -> AuditReport     if the attempt cannot commit
+    coordinator -> stage    Abort         -> Aborted         followed by a Refusal record
 
-The messages of `paths` come before each `Abort`, and after a `ReduceReport` that requests them.
 The flows of several attempts overlap. The other phases run for one attempt at a time, in order.
 Microbatches are identified by their index in the attempt.
 """
@@ -84,7 +84,7 @@ class FlowReport(Message, frozen=True):
     """For each microbatch whose first flag was raised here, the responsible worker."""
     eviction_decisions: list[EvictionDecision]
     unflagged_drop_count: int = 0
-    """The microbatches that ended here without a flag: declined, or an evicted worker's."""
+    """The microbatches that ended here without a flag: a refuted or evicted worker's."""
 
 
 class Reduce(StageMessage, frozen=True):
@@ -94,10 +94,12 @@ class Reduce(StageMessage, frozen=True):
 
 
 class ReduceReport(Message, frozen=True):
-    """The result of one round. The sums are valid only if it rejects and requests nothing."""
+    """The result of one round. The sums are valid only if it rejects no admitted microbatch."""
 
     rejected: list[int]
-    """Microbatches whose share an audit did not confirm."""
+    """The admitted microbatches that cannot be committed."""
+    tainted: list[int]
+    """All microbatches, admitted or not, with a hand-off that its audit did not confirm."""
     added_workers: dict[int, list[int]]
     """By microbatch, all its workers, if one took over from another."""
     squared_norm: float
@@ -108,14 +110,8 @@ class ReduceReport(Message, frozen=True):
     """By held-out microbatch that audits confirmed here, its loss. 0 except at the last stage."""
     scheduled_held_out: list[int] = msgspec.field(default_factory=list)
     """The planned held-out microbatches, up to the first for which the workers had no memory."""
-    requested_prefix_lengths: dict[int, int] = msgspec.field(default_factory=dict)
-    """By microbatch, the prefix of its path that must be confirmed before a worker is blamed."""
-    requested_source_count: int = 0
-    """How many admitted microbatches with a confirmed path the stage needs for shadow shares."""
     held_out_worker_ids: list[int] = msgspec.field(default_factory=list)
     """The workers on whose results or reviews `held_out_losses` relies."""
-    are_results_confirmed: bool = False
-    """Whether a quorum agrees on each admitted hand-off, as it does in a small stage."""
 
 
 class Prepare(StageMessage, frozen=True):
@@ -127,8 +123,6 @@ class Prepare(StageMessage, frozen=True):
     """The norm of the mean gradient of the whole model."""
     attachments: dict[BlobId, bytes]
     """Blobs of the coordinator, to be stored with the stage's own."""
-    are_paths_confirmed: bool = False
-    """Whether every stage has reported `are_results_confirmed`."""
 
 
 class Prepared(Message, frozen=True):
@@ -137,12 +131,32 @@ class Prepared(Message, frozen=True):
     stage: StageCommit
 
 
+class FinishAudits(StageMessage, frozen=True):
+    """Audit the results of a refused attempt that have no verdict yet."""
+
+    admitted: list[int]
+    """The microbatches that may enter the baselines, and so need the auditors of a step."""
+    has_timeout: bool
+    """Set if a fault has stalled the attempt, so that audits delay the recovery only briefly."""
+
+
+class AuditReport(Message, frozen=True):
+    """The reply to `FinishAudits`."""
+
+    confirmed: list[int]
+    """Those of `admitted` whose hand-offs are confirmed at this stage."""
+    tainted: list[int]
+    """As in `ReduceReport`."""
+
+
 class Abort(StageMessage, frozen=True):
     """End the attempt without a step, and store the detector state on two machines."""
 
     ledger_length: int
     clean: list[int]
     """The microbatches whose whole path audits have confirmed. Only they may enter a baseline."""
+    tainted: list[int]
+    """Of all stages. Their violations make no worker a violator."""
 
 
 class Aborted(Message, frozen=True):
@@ -191,7 +205,6 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     worker_id: int
     state: WorkerState
     uplink_bits_per_second: float | None
-    is_suspect: bool = False
     record: bytes = b""
     """The encoded `WorkerRecord`. Empty for a worker that has never failed."""
 
@@ -216,8 +229,6 @@ class StageReport(msgspec.Struct, frozen=True):
     last_snapshot: BlobId | None = None
     """The last one that the stage has written since its load."""
     is_snapshot_due: bool = False
-    max_attempt_number: int | None = None
-    """If a later attempt opens now, a worker that keeps failing its retests is evicted too late."""
 
 
 class Capacity(msgspec.Struct, frozen=True):

@@ -14,9 +14,16 @@ from stagewise.detection.detector import StageDetector
 from stagewise.model.errors import CheckpointError
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.paths import AuditPaths, Settle
 from stagewise.protocol.records import AttemptId, Placement
-from stagewise.protocol.trusted import Abort, Plan, Prepare, Reduce, StageMessage, StageReport
+from stagewise.protocol.trusted import (
+    Abort,
+    FinishAudits,
+    Plan,
+    Prepare,
+    Reduce,
+    StageMessage,
+    StageReport,
+)
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.ledger_state import LedgerState
@@ -26,11 +33,11 @@ from stagewise.transport.host import Host
 from stagewise.transport.identity import derive_secret
 from stagewise.transport.inline import select_compute_host
 from stagewise.verifier.attempt.flow import Inbox, Sender
-from stagewise.verifier.attempt.tasks import MULTIPLICATIONS_PER_VALUE
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage
 from stagewise.verifier.failures import REMOTE_ERRORS, describe_error, get_first_error
 from stagewise.verifier.scheduling.replica_feed import DeltaHistory
 from stagewise.verifier.stage import Stage, is_attempt_open
+from stagewise.verifier.tasks import MULTIPLICATIONS_PER_VALUE
 
 logger = logging.getLogger(__name__)
 
@@ -134,7 +141,7 @@ class HostedStage:
         )
 
     def export_pending_strikes(self) -> dict[int, bytes]:
-        return self.stage.workers.pool.export_pending_strikes() if self.stage else {}
+        return self.stage.workers.pool.strikes.export_pending_records() if self.stage else {}
 
     def get_inbox(self, attempt: AttemptId) -> Inbox:
         """A neighbour's hand-offs can arrive before the `Plan`, and before its epoch."""
@@ -181,10 +188,8 @@ class HostedStage:
                 return stage.run_flow(request, self._ledger, self.get_inbox(request.attempt), send)
             case Reduce():
                 return stage.reduce_gradients(request)
-            case AuditPaths():
-                return stage.audit_paths(request)
-            case Settle():
-                return stage.settle_penalties(request)
+            case FinishAudits():
+                return stage.finish_audits(request)
             case Prepare():
                 return stage.prepare_step(request, self._ledger)
             case Abort():
@@ -198,7 +203,7 @@ class HostedStage:
             self._host, self._config, self._layout, self._blobs, self._ledger.discarded_step_count
         )
         stage = await self._load_stage(storage)
-        stage.workers.pool.on_strike = self._on_strike
+        stage.workers.pool.strikes.on_strike = self._on_strike
         if self._delta_history is not None:
             stage.workers.feed.adopt_history(self._delta_history)
             self._delta_history = None

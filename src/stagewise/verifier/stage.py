@@ -7,12 +7,13 @@ from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled, get_path_length
 from stagewise.protocol.records import AttemptId, BlobId
 from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.protocol.trusted import (
     Abort,
     Aborted,
+    AuditReport,
+    FinishAudits,
     FlowReport,
     Plan,
     Prepare,
@@ -27,15 +28,10 @@ from stagewise.training.state import StageState, StateUpdate, apply_gradient
 from stagewise.transport.host import Host
 from stagewise.verifier.attempt.flow import Inbox, Sender
 from stagewise.verifier.attempt.open_attempt import OpenAttempt
-from stagewise.verifier.attempt.shadow_shares import ShadowShares, ShadowSources
-from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.durability import StageStorage, is_same_version
 from stagewise.verifier.members import StageMembers
-from stagewise.verifier.scheduling.link import WorkerLink
-from stagewise.verifier.scheduling.maintenance import SHADOW_INTERVAL_ATTEMPTS, ShadowAttempt
-from stagewise.verifier.scheduling.workers import StageWorkers
-
-MAX_SOURCE_AGE_ATTEMPTS = 2 * SHADOW_INTERVAL_ATTEMPTS
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.workers import StageWorkers
 
 
 class Stage:
@@ -64,20 +60,8 @@ class Stage:
         self._confirmed_detector = self._stored_detector = detector_blob
         self._attempts: dict[AttemptId, OpenAttempt] = {}
         self._prepared: StateUpdate | None = None
-        self._shadow_sources = ShadowSources()
-        self._refusal_count = 0
-        """The refused attempts since the last step in which results failed at this stage."""
-        self._has_committed_sources = False
-        """Whether the routine audits of the last step confirmed its paths."""
-        previous_version = detector.state.loaded_version
-        self._is_restart_repeated = (
-            previous_version is not None
-            and 0 <= state.version - previous_version < SHADOW_INTERVAL_ATTEMPTS
-        )
-        """Whether the previous verifier ran too briefly to give every worker a shadow share."""
-        self._loaded_version = detector.state.loaded_version = state.version
         self.state = state
-        self.workers = StageWorkers(host.disk, config, self._codecs, state, detector)
+        self.workers = StageWorkers(host, config, self._codecs, state, detector)
 
     async def run_flow(
         self, plan: Plan, ledger: LedgerState, inbox: Inbox, send: Sender
@@ -87,53 +71,23 @@ class Stage:
         pool.capacity.typical_uplink = plan.typical_uplink
         replica = self.workers.prepare_attempt(plan.weight_version)
         tasks = StageTasks(
-            self._host,
-            plan.attempt,
-            ledger.attempt_count,
-            replica,
-            self._codecs,
-            pool,
-            self._config.verification,
+            self._host, plan.attempt, ledger.attempt_count, replica.replica_hash, self._codecs, pool
         )
-        attempt = self._attempts[plan.attempt] = OpenAttempt(plan, tasks, inbox, send)
-        attempt.auditors.refusal_count = self._refusal_count
-        self._start_shadow_shares(attempt)
+        attempt = self._attempts[plan.attempt] = OpenAttempt(plan, tasks, replica, inbox, send)
+        del replica  # The attempt must not keep a large stage's old weights.
+        self.workers.probes.begin_attempt(tasks)
         return await attempt.run_flow()
 
     async def reduce_gradients(self, request: Reduce) -> ReduceReport:
         """Run one round: collect, audit and sum the uploads of the admitted microbatches."""
-        if self.state.version < self._loaded_version + self._config.training.max_steps_in_flight:
-            # A restart ends the running shadow shares. So that repeated restarts cannot prevent
-            # every verdict on a slow worker, the first steps after one wait for these shares.
-            await self.workers.maintenance.wait_for_shadow_shares(
-                self._compute_audit_timeout(), only_suspects=not self._is_restart_repeated
-            )
-        attempt = self._get_open_attempt(request.attempt)
-        attempt.auditors.refusal_count = self._refusal_count
-        return await attempt.run_round(
-            request.admitted, lambda: self._needs_source_audit(request.attempt.number)
-        )
+        return await self._get_open_attempt(request.attempt).run_round(request.admitted)
 
-    async def audit_paths(self, request: AuditPaths) -> PathReport:
-        """Audit the requested results, and report all that are confirmed."""
+    async def finish_audits(self, request: FinishAudits) -> AuditReport:
         if (attempt := self._attempts.get(request.attempt)) is None:
-            return PathReport()
-        has_sources = self._shadow_sources.has_whole_paths
-        return await attempt.audit_paths(request, self._compute_audit_timeout(), has_sources)
-
-    async def settle_penalties(self, request: Settle) -> Settled:
-        """Blame the workers whose operands are confirmed, and take the first shadow sources."""
-        if (attempt := self._attempts.get(request.attempt)) is None:
-            return Settled([])
-        attempt.settle_penalties(request.prefix_lengths)
-        if not self._shadow_sources.has_whole_paths:
-            sources = attempt.create_shadow_sources(attempt.passed)
-            self._set_shadow_sources(sources or attempt.create_fallback_sources())
-        if self._needs_random_sources():
-            sources = await attempt.create_random_sources()
-            if self._needs_random_sources():  # Another attempt may have supplied real ones.
-                self._set_shadow_sources(sources)
-        return Settled(self._detector.get_eviction_decisions(), attempt.list_excused_violations())
+            return AuditReport([], [])
+        seconds = self._config.scheduling.task_timeout_seconds + self.workers.pool.flow_seconds
+        timeout_seconds = seconds if request.has_timeout else None
+        return await attempt.reduction.finish_audits(request.admitted, timeout_seconds)
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
         """Compute and store the next state. `follow_ledger` adopts it once it is committed."""
@@ -148,13 +102,10 @@ class Stage:
         if divergence := await run_blocking(find_divergence, self.state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
         self._update_members(attempt, ledger)
-        self._refusal_count = 0
-        self._has_committed_sources = request.are_paths_confirmed
-        if request.are_paths_confirmed:
-            path_length = get_path_length(self._layout.model.stage_count)
-            attempt.path_audit.confirm_prefixes(dict.fromkeys(admitted, path_length))
-        detector_state = self._update_detector(attempt, admitted)
-        accepted_counts, audited_counts = attempt.count_contributions(), attempt.count_audits()
+        self.workers.pool.violators.record_commit(request.attempt.number)
+        detector_state = self._update_detector(attempt, [work.microbatch for work in admitted])
+        accepted_counts = attempt.count_contributions()
+        audited_counts = attempt.reduction.audited_counts
         contributors, auditors = tuple(sorted(accepted_counts)), tuple(sorted(audited_counts))
         commit = await self._storage.store_step(
             ledger, update, detector_state, request.attachments, contributors
@@ -173,8 +124,8 @@ class Stage:
         """Store the strikes that explain a refusal, so that the next attempt can succeed."""
         problem = None
         if (attempt := self._attempts.get(request.attempt)) is not None:
-            problem = await attempt.find_problem(self._compute_audit_timeout())
-            self._refusal_count += attempt.has_failed_results()
+            problem = await attempt.find_problem(set(request.tainted))
+        self.workers.pool.violators.record_refusal(request.attempt.number, request.tainted)
         self.workers.allow_settling()
         detector_state = self._update_detector(attempt, request.clean)
         backup = ledger.placements[request.stage_index].backup
@@ -196,8 +147,7 @@ class Stage:
         self._confirmed_detector = ledger.detectors[stage_index]
         self._detector.follow_ledger(ledger.attempt_count, ledger.evictions)
         eligible_ids = ledger.eligible_worker_ids[stage_index]
-        had_pending_strikes = bool(self.workers.pool.pending_strike_ids)
-        self.workers.pool.adopt_records(ledger.worker_records, eligible_ids)
+        self.workers.pool.strikes.adopt_records(ledger.worker_records, eligible_ids)
         self.workers.disconnect_ineligible(eligible_ids)
         members = StageMembers(self._detector.state, ledger, stage_index)
         self.workers.pool.member_count = members.member_count
@@ -206,9 +156,7 @@ class Stage:
         for attempt_id in list(self._attempts):
             if not is_attempt_open(attempt_id, ledger):
                 self._attempts.pop(attempt_id).close()
-        self.workers.maintenance.update_replicas()
-        if had_pending_strikes:
-            self.workers.maintenance.start_due_shares()
+        self.workers.update_workers()
         return True
 
     def close_attempts(self) -> None:
@@ -217,7 +165,7 @@ class Stage:
 
     def create_report(self, ledger: LedgerState) -> StageReport:
         workers = self.workers
-        workers.maintenance.update_replicas()
+        workers.update_workers()
         if self._attempts:
             causes = [attempt.flow.find_stall_cause() for attempt in self._attempts.values()]
             cause = workers.deadlines.find_stall_cause() or next(filter(None, causes), None)
@@ -229,7 +177,6 @@ class Stage:
             workers.report_workers(),
             is_loaded=True,
             required_worker_count=workers.pool.quorum.required_count,
-            max_attempt_number=workers.maintenance.compute_max_attempt_number(),
         )
 
     def _compute_start_count(self, ledger: LedgerState) -> int:
@@ -241,42 +188,6 @@ class Stage:
             ledger.workers[key].stage_index == stage_index for key in ledger.evictions
         )
         return self._config.scheduling.min_workers_per_stage - evicted_count
-
-    def _needs_source_audit(self, attempt_number: int) -> bool:
-        """A suspect gets recent sources. Each costs a quorum, so a large one draws them rarely."""
-        detector, sources, pool = self._detector, self._shadow_sources, self.workers.pool
-        if not sources.has_whole_paths:
-            return True
-        is_recent = attempt_number < sources.attempt_number + pool.quorum.size // 2
-        return not self._has_committed_sources and (
-            detector.attempt_number >= sources.attempt_number + MAX_SOURCE_AGE_ATTEMPTS
-            or (not is_recent and any(map(detector.is_suspect, pool.links)))
-        )
-
-    def _needs_random_sources(self) -> bool:
-        has_open_strike = any(map(self._detector.has_open_strike, self.workers.pool.links))
-        return has_open_strike and not self._shadow_sources.work_items
-
-    def _set_shadow_sources(self, sources: ShadowSources | None) -> None:
-        if sources is not None and sources.work_items:
-            previous, self._shadow_sources = self._shadow_sources, sources
-            if self._attempts and not previous.work_items:
-                self._start_shadow_shares(self._attempts[max(self._attempts)])
-
-    def _start_shadow_shares(self, attempt: OpenAttempt) -> None:
-        tasks = attempt.tasks
-
-        async def run_share(link: WorkerLink, attempt_id: AttemptId) -> None:
-            shares = ShadowShares(tasks.copy_for_attempt(attempt_id), self._shadow_sources)
-            await shares.run_share(link)
-
-        if self._shadow_sources.work_items:
-            self.workers.maintenance.begin_attempt(
-                ShadowAttempt(tasks.attempt, attempt.shares.active, tasks.replica_hash, run_share)
-            )
-
-    def _compute_audit_timeout(self) -> float:
-        return self._config.scheduling.task_timeout_seconds + self.workers.pool.flow_seconds
 
     def _get_open_attempt(self, attempt: AttemptId) -> OpenAttempt:
         if attempt not in self._attempts:

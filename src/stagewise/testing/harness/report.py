@@ -4,7 +4,7 @@ import collections
 
 import msgspec
 
-from stagewise.detection import eviction_policy
+from stagewise.detection.worker_record import decode_record
 from stagewise.protocol.records import Commit, Evidence, Record, Refusal, Strikes
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.testing.harness.workload import SampleKind, Workload
@@ -59,8 +59,7 @@ class RunTotals:
         self.consecutive_refusal_count = 0
         self.max_consecutive_refusal_count = 0
         self.strike_counts: collections.Counter[int] = collections.Counter()
-        """By the worker's number of consecutive strikes."""
-        self.max_strike_score = 0.0
+        """By the worker's number of unexpired strikes, with the new one."""
         self.last_sample_ids: list[int] = []
         """By microbatch index, the samples that the last committed attempt planned."""
         self._workload = workload
@@ -90,9 +89,8 @@ class RunTotals:
             )
         elif isinstance(record, Strikes):
             for data in record.records.values():
-                conduct = msgspec.msgpack.decode(data, type=eviction_policy.WorkerRecord)
-                self.strike_counts[conduct.consecutive_strike_count] += 1
-                self.max_strike_score = max(self.max_strike_score, conduct.strikes.value)
+                if (evidence := decode_record(data).evidence) is not None:
+                    self.strike_counts[round(evidence.score)] += 1
         self.state.apply(record)
 
     def create_summary(self) -> dict[str, object]:
@@ -102,7 +100,6 @@ class RunTotals:
             "max_consecutive_refusal_count": self.max_consecutive_refusal_count,
             "refusal_causes": dict(self.refusal_causes.most_common(3)),
             "strike_counts": self.strike_counts,
-            "max_strike_score": self.max_strike_score,
             "identity_count": len(self.state.workers),
             "planned_count": self.planned_count,
             "flagged_count": self.flagged_count,

@@ -3,36 +3,31 @@
 Each direction is one pass. A finite result moves on at once, and is inspected afterwards. The
 neighbour's `Seal` follows its last hand-off and names the microbatches that are still untainted.
 This stage then evaluates exactly those, as one cohort, and seals in turn. Verdicts are thus reached
-in path order, only the first flag on a path is blamed, and sealing overlaps the flow.
+in path order, only the first flag on a path counts, and sealing overlaps the flow.
 """
 
 import asyncio
-import math
-import statistics
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Seal
+from stagewise.verifier.attempt.early_uploads import EarlyUploads
+from stagewise.verifier.attempt.inspection import Inspection
+from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.attempt.shares import NO_MEMORY_CAUSE, Shares
-from stagewise.verifier.attempt.tasks import TensorRequest
-from stagewise.verifier.attempt.upload_requests import UploadRequests
-from stagewise.verifier.attempt.work_items import WorkItem, describe_hops
+from stagewise.verifier.tasks import TensorRequest
+from stagewise.verifier.work_items import WorkItem, describe_hops
 
 MIN_NEIGHBOUR_STALL_SECONDS = 3.0
-MAX_MAGNITUDES = {Direction.FORWARD: 2.0**48, Direction.BACKWARD: 2.0**24}
-"""Honest devices disagree on whether the norm of a much larger activation overflows. A larger
-input gradient could overflow the weight gradients of honest workers at every earlier stage."""
 
 
 @dataclass
 class _TaskResult:
-    """The tasks of `finished` have ended. Those not in `returned` were declined."""
+    """A worker has returned the results of `work_items`."""
 
-    finished: list[WorkItem]
-    returned: list[WorkItem]
+    work_items: list[WorkItem]
 
 
 _Event = HandOff | Seal | _TaskResult
@@ -66,7 +61,8 @@ class Flow:
         self,
         plan: Plan,
         shares: Shares,
-        upload_requests: UploadRequests,
+        inspection: Inspection,
+        reduction: Reduction,
         inbox: Inbox,
         send: Sender,
     ) -> None:
@@ -74,13 +70,17 @@ class Flow:
         self._plan = plan
         self._shares = shares
         self._tasks = shares.tasks
-        self._upload_requests = upload_requests
+        self._inspection = inspection
+        self._reduction = reduction
+        total_count = len(plan.sample_ids) + plan.held_out_count
+        shares.scheduled_held_out = list(range(len(plan.sample_ids), total_count))
+        self._early_uploads = EarlyUploads(shares, total_count, reduction.uploads.start_upload)
         self._inbox = inbox
         self._send = send
         self._flags: dict[int, int] = {}
         self._drop_count = 0
         self.problem: str | None = None
-        """Set if a worker declined tasks, and its peers have not confirmed a divergence."""
+        """Set if microbatches found no worker with memory for them."""
         self.held_out: list[WorkItem] = []
         """The held-out microbatches that passed the forward seal."""
         self.first_arrival_time: float | None = None
@@ -97,9 +97,6 @@ class Flow:
             address = (plan.attempt, plan.stage_index, Direction.FORWARD)
             self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, plan.tokens))
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
-        total_count = len(plan.sample_ids) + plan.held_out_count
-        self._shares.scheduled_held_out = list(range(len(plan.sample_ids), total_count))
-        self._upload_requests.begin_flow(total_count)
         async with self._group:
             self._group.create_task(self._run_forward_pass())
             passed = await self._run_pass(Direction.BACKWARD)
@@ -107,7 +104,7 @@ class Flow:
                 task.cancel()
         work_items = [self._shares.work_items[index] for index in passed]
         hops = dict(
-            zip(passed, await self._tasks.map_batches(describe_hops, work_items), strict=True)
+            zip(passed, await self._inspection.map_batches(describe_hops, work_items), strict=True)
         )
         decisions = self._tasks.pool.detector.get_eviction_decisions()
         return FlowReport(hops, self._flags, decisions, self._drop_count - len(self._flags))
@@ -124,36 +121,16 @@ class Flow:
         passed = await self._run_pass(Direction.FORWARD)
         work_items = [self._shares.work_items[index] for index in passed]
         self.held_out = [work for work in work_items if work.is_held_out]
-        self._upload_requests.record_forward_seal(work_items)
+        self._early_uploads.record_forward_seal(work_items)
 
     async def _run_pass(self, direction: Direction) -> list[int]:
         """Return the microbatches that are untainted after this stage in `direction`."""
         untainted = await self._relay_results(direction)
-        work_items = [work for index in untainted if (work := self._shares.work_items.get(index))]
-        cohort = [work for work in work_items if direction in work.results]
-        declined = [work for work in work_items if direction not in work.results]
-        if declined:
-            self._blame_declined_tasks(direction, declined, cohort)
+        cohort = [work for index in untainted if (work := self._shares.work_items.get(index))]
         passed = self._seal_cohort(direction, cohort)
         dropped = set(untainted).difference(passed)
         self._drop_count += sum(not self._is_held_out(index) for index in dropped)
         return passed
-
-    def _blame_declined_tasks(
-        self, direction: Direction, declined: list[WorkItem], cohort: list[WorkItem]
-    ) -> None:
-        """Give failures, unless all contributors have declined and cannot all be hostile."""
-        pool, declining_ids = self._tasks.pool, {work.link.worker_id for work in declined}
-        pool.declining_ids |= declining_ids
-        replica_hash = self._tasks.replica_hash
-        is_unanimous = all(work.link.worker_id in declining_ids for work in cohort)
-        if is_unanimous and pool.can_confirm_divergence(declining_ids, replica_hash):
-            return
-        for work in declined:
-            self._tasks.blame.add_failure(work.link.worker_id, [work], direction)
-        if not is_unanimous or not pool.can_confirm_divergence(pool.declining_ids, replica_hash):
-            worker_id = declined[-1].link.worker_id
-            self.problem = f"worker {worker_id} computed values that are not finite"
 
     async def _relay_results(self, direction: Direction) -> list[int]:
         """Return the microbatches in the neighbour's `Seal`, once their results are inspected."""
@@ -161,7 +138,7 @@ class Flow:
         untainted: list[int] | None = None
         uninspected: list[WorkItem] = []
         inspections: list[asyncio.Task[None]] = []
-        batch_size = self._tasks.inspection_batch_size
+        batch_size = self._inspection.batch_size
         while untainted is None or not pending.isdisjoint(untainted):
             returned: list[WorkItem] = []
             for event in await self._inbox.take_all(direction):
@@ -172,11 +149,12 @@ class Flow:
                     case Seal():
                         untainted = event.passed
                     case _TaskResult():
-                        returned += event.returned
-                        pending.difference_update(work.microbatch for work in event.finished)
-            self._hand_on(direction, returned)
+                        returned += event.work_items
+                        pending.difference_update(work.microbatch for work in event.work_items)
+            returned = self._inspection.select_finite_results(direction, returned)
+            self._send_results(direction, returned)
             if direction is Direction.BACKWARD:
-                self._upload_requests.record_backward_results(returned)
+                self._early_uploads.record_backward_results(returned)
             uninspected += returned
             if len(uninspected) >= batch_size:
                 inspections.append(
@@ -245,12 +223,11 @@ class Flow:
     ) -> bool:
         """Return whether the worker delivered."""
         link = work_items[0].link
-        returned = await request(work_items) if link in self._shares.active else None
-        if returned is None:
-            self._shares.deactivate_link(link)
-        else:
-            self._inbox.put(direction, _TaskResult(work_items, returned))
-        return returned is not None
+        if link in self._shares.active and await request(work_items):
+            self._inbox.put(direction, _TaskResult(work_items))
+            return True
+        self._shares.remove_link(link)
+        return False
 
     async def _inspect_results(self, direction: Direction, work_items: list[WorkItem]) -> None:
         """A backward result can overtake the inspection of its forward result, which it needs."""
@@ -258,22 +235,16 @@ class Flow:
         if unstarted := [work for work in work_items if work not in started]:
             has_finished = asyncio.Event()
             started.update(dict.fromkeys(unstarted, has_finished))
-            await self._tasks.inspect_results(Direction.FORWARD, unstarted)
+            await self._inspection.inspect_results(Direction.FORWARD, unstarted)
             has_finished.set()
         for work in work_items:
             await started[work].wait()
         if direction is Direction.BACKWARD:
-            await self._tasks.inspect_results(direction, work_items)
+            await self._inspection.inspect_results(direction, work_items)
 
-    def _hand_on(self, direction: Direction, work_items: list[WorkItem]) -> None:
-        """Send the results that are in range. The seal flags the others."""
+    def _send_results(self, direction: Direction, work_items: list[WorkItem]) -> None:
         if (target := self._find_target(direction)) is None:
             return
-        codecs, limit = self._tasks.codecs, MAX_MAGNITUDES[direction]
-        codec = codecs.output if direction is Direction.FORWARD else codecs.hand_off
-        for result in (work.results[direction] for work in work_items):
-            result.magnitude = codec.measure_magnitude(result.payload)
-        work_items = [work for work in work_items if work.results[direction].magnitude < limit]
         if direction is Direction.BACKWARD:
             payloads = [work.input_gradient for work in work_items]
         else:
@@ -285,21 +256,17 @@ class Flow:
             self._send(HandOff(self._plan.attempt, *target, microbatches, payloads))
 
     def _seal_cohort(self, direction: Direction, cohort: list[WorkItem]) -> list[int]:
-        """Drop the violations. An outlier is committed only if several peers reproduce it."""
-        self._tasks.flag_results(direction, cohort)
-        results = {work.microbatch: work.results[direction] for work in cohort}
-        passed = []
-        for microbatch, result in results.items():
-            if not result.magnitude < MAX_MAGNITUDES[direction]:
-                result.flag = Flag(True, "the payload has a value that is not finite, or too large")
-            if result.flag and result.flag.is_violation:
-                if not self._is_held_out(microbatch):
-                    self._flags[microbatch] = result.worker_id
-            elif not self._tasks.pool.detector.is_evicted(result.worker_id):
-                passed.append(microbatch)
-        self._tasks.violations.add_cohort(direction, cohort)
-        if direction is Direction.BACKWARD and passed:
-            _compare_magnitudes([self._shares.work_items[index] for index in passed])
+        """Drop the violations. An outlier is committed only if a quorum reproduces it."""
+        self._inspection.flag_results(direction, cohort)
+        passed, violations = [], []
+        for work in cohort:
+            if (result := work.results[direction]).is_violation:
+                violations.append(work)
+                if not work.is_held_out:
+                    self._flags[work.microbatch] = result.worker_id
+            elif not self._reduction.auditors.is_rejected(result):
+                passed.append(work.microbatch)
+        self._reduction.audit_dropped_work(violations)
         if (target := self._find_target(direction)) is not None:
             is_forward = target[1] is Direction.FORWARD
             continuing = [index for index in passed if is_forward or not self._is_held_out(index)]
@@ -329,12 +296,3 @@ class Flow:
             raise RequestError("stalled", detail) from error
         finally:
             del self._seal_times[stage_index]
-
-
-def _compare_magnitudes(cohort: list[WorkItem]) -> None:
-    """Set the `gradient_log_ratio` of each flagged input gradient above the median."""
-    results = [work.results[Direction.BACKWARD] for work in cohort]
-    median = statistics.median_low(result.magnitude for result in results)
-    for work, result in zip(cohort, results, strict=True):
-        if result.flag and 0 < median < result.magnitude:
-            work.gradient_log_ratio = math.log2(result.magnitude / median)

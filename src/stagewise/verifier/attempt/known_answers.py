@@ -5,7 +5,6 @@ Audits confirm any loss on which all workers agree, and the upload checksum does
 
 import asyncio
 from collections import Counter
-from typing import NamedTuple
 
 import torch
 
@@ -14,99 +13,101 @@ from stagewise.detection.hand_offs.known_answers import (
     are_known_losses_right,
     create_known_operands,
 )
+from stagewise.detection.hand_offs.observation import Flag
+from stagewise.detection.worker_states import State
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.protocol.trusted import Direction
-from stagewise.verifier.attempt.auditors import Auditors
-from stagewise.verifier.attempt.share_audit import open_case
+from stagewise.storage.blob_progress import cancel_tasks
+from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.shares import Shares
-from stagewise.verifier.attempt.tasks import StageTasks
-from stagewise.verifier.attempt.work_items import WorkItem
+from stagewise.verifier.audits.audit import start_audit
+from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.work_items import WorkItem
 
 KNOWN_MICROBATCH = 2**31 - 1
 """No plan has this index."""
-KNOWN_LOSSES_CHECK = "known_losses"
-"""The `Evidence.check` of a strike for this task."""
+WRONG_LOSSES_FLAG = Flag(True, "it is wrong for a test input")
 
 
-class LossCheck(NamedTuple):
-    """The answers of one attempt."""
+class KnownLosses:
+    """The test of one attempt. Only a last stage that is not also the first has one."""
 
-    right_id: int | None
-    """The worker whose losses were right, if there is one."""
-    wrong_ids: list[int]
+    def __init__(self, shares: Shares, auditors: Auditors, inspection: Inspection) -> None:
+        self._shares = shares
+        self._tasks = shares.tasks
+        self._auditors = auditors
+        self._inspection = inspection
+        self._check: asyncio.Task[None] | None = None
+        self._wrong_ids: list[int] = []
+        self.right_id: int | None = None
+        """The worker whose losses were right, if there is one."""
 
+    def start_check(self) -> None:
+        layout = self._tasks.codecs.layout
+        if layout.is_last and not layout.is_first:
+            self.right_id, self._check = None, asyncio.create_task(self._ask_workers())
 
-def has_known_losses(tasks: StageTasks) -> bool:
-    return tasks.codecs.layout.is_last and not tasks.codecs.layout.is_first
+    def cancel_check(self) -> None:
+        cancel_tasks([self._check] if self._check else [])
 
+    async def wait_for_answer(self) -> None:
+        """Also replace the right answer of a worker that was evicted since."""
+        while self._check is not None:
+            await asyncio.shield(self._check)
+            if self.right_id is None or not self._tasks.pool.detector.is_evicted(self.right_id):
+                return
+            self.start_check()
 
-def needs_loss_retest(tasks: StageTasks, link: WorkerLink) -> bool:
-    """Return whether the worker is a suspect whose last strike was for this task."""
-    detector = tasks.pool.detector
-    evidence = detector.get_record(link.worker_id).evidence
-    has_strike = evidence is not None and evidence.check == KNOWN_LOSSES_CHECK
-    return has_strike and detector.is_suspect(link.worker_id) and has_known_losses(tasks)
+    def require_right_answer(self) -> None:
+        if self._check is not None and self.right_id is None:
+            for worker_id in self._wrong_ids:  # Otherwise they could refuse attempts at no cost.
+                self._tasks.pool.add_failure(worker_id)
+            cause = "no contributor returned the right losses for a test input"
+            raise RequestError("stalled", f"{cause}. {REPAIR_ADVICE}")
 
+    async def _ask_workers(self) -> None:
+        """Ask until one is right. Only a quorum blames: the weights can falsify the expectation."""
+        shares, detector = self._shares, self._tasks.pool.detector
+        share_sizes = Counter(work.link for work in shares.work_items.values())
+        # Of those without a recent strike, the worker with the smallest share has the most time.
+        contributors = sorted(
+            (link for link in share_sizes if link in shares.active),
+            key=lambda link: (
+                detector.get_state(link.worker_id) is State.ACTIVE,
+                share_sizes[link],
+            ),
+        )
+        live, self._wrong_ids = shares.pool.list_live_links(self._tasks.replica_hash), []
+        for link in dict.fromkeys([*contributors, *live]):
+            if self._wrong_ids and link not in share_sizes:
+                return  # The others only replace silent contributors.
+            if detector.is_evicted(link.worker_id) or not (
+                work := await self._request_losses(link)
+            ):
+                continue
+            if await self._tasks.hand_off_host.run_blocking(self._are_losses_right, work.output):
+                self.right_id = link.worker_id
+                return
+            self._wrong_ids.append(link.worker_id)
+            work.results[Direction.FORWARD].flag = WRONG_LOSSES_FLAG
+            self._inspection.record_violations(link.worker_id, [work], 1)
+            start_audit(self._auditors, [work], 1)
 
-async def check_known_losses(shares: Shares) -> LossCheck:
-    """Ask workers until one is right, and then have peers dispute the wrong answers."""
-    tasks = shares.tasks
-    # The worker with the smallest share has the most spare time.
-    share_sizes = Counter(work.link for work in shares.work_items.values())
-    contributors = sorted(
-        share_sizes, key=lambda link: (not needs_loss_retest(tasks, link), share_sizes[link])
-    )
-    live, wrong = tasks.pool.list_live_links(tasks.replica_hash), list[WorkItem]()
-    right_id = None
-    for link in dict.fromkeys([*(item for item in contributors if item in shares.active), *live]):
-        if wrong and link not in share_sizes:  # The others only replace silent contributors.
-            break
-        if tasks.pool.detector.is_evicted(link.worker_id):
-            continue
-        if (work := await _request_known_losses(tasks, link)) is None:
-            continue
-        if await _are_losses_right(tasks, work):
-            right_id = link.worker_id
-            await asyncio.gather(*(audit_known_losses(tasks, item.link, item) for item in wrong))
-            break
-        wrong.append(work)
-    return LossCheck(right_id, [work.link.worker_id for work in wrong])
+    async def _request_losses(self, link: WorkerLink) -> WorkItem | None:
+        """Return the task with its result, or None if the worker sent none."""
+        tasks, run_blocking = self._tasks, self._tasks.hand_off_host.run_blocking
+        model = tasks.codecs.layout.model
+        inputs, labels = await run_blocking(create_known_operands, model, tasks.attempt.number)
+        [payload] = await run_blocking(tasks.codecs.hand_off.encode, torch.from_numpy(inputs))
+        work = WorkItem(KNOWN_MICROBATCH, payload, encode_tokens(labels)[0], link, is_held_out=True)
+        return work if await tasks.request_forward([work]) else None
 
-
-async def audit_known_losses(
-    tasks: StageTasks, link: WorkerLink, earlier: WorkItem | None = None
-) -> bool:
-    """Return whether the worker answers. If its losses are wrong, peers repeat the task.
-
-    Only a quorum gives the strike, because the weights can make the expected losses wrong.
-    The `earlier` answer counts only without a new one, so a fault in one task gives no strike.
-    """
-    if (work := await _request_known_losses(tasks, link) or earlier) is None:
-        return False
-    if not await _are_losses_right(tasks, work):
-        case = await open_case(tasks, [work], None)
-        case.check = KNOWN_LOSSES_CHECK
-        await Auditors(tasks).find_unconfirmed(case, 1)
-    return True
-
-
-async def _request_known_losses(tasks: StageTasks, link: WorkerLink) -> WorkItem | None:
-    """Return the task with its result, or None if the worker sent none."""
-    codecs, run_blocking = tasks.codecs, tasks.hand_off_host.run_blocking
-    model, seed = codecs.layout.model, tasks.attempt.number
-    inputs, labels = await run_blocking(create_known_operands, model, seed)
-    [payload] = await run_blocking(codecs.hand_off.encode, torch.from_numpy(inputs))
-    work = WorkItem(KNOWN_MICROBATCH, payload, encode_tokens(labels)[0], link, is_held_out=True)
-    work.confirmed_operands.add(Direction.FORWARD)  # No worker has chosen them.
-    return work if await tasks.request_forward([work]) else None
-
-
-async def _are_losses_right(tasks: StageTasks, work: WorkItem) -> bool:
-    model, sketcher = tasks.codecs.layout.model, tasks.inspector.load_sketcher()
-    [losses] = tasks.codecs.decode_outputs([work.output]).numpy()
-
-    def compare_losses() -> bool:
-        operands = create_known_operands(model, tasks.attempt.number)
-        return are_known_losses_right(model, sketcher, operands, losses)
-
-    return await tasks.hand_off_host.run_blocking(compare_losses)
+    def _are_losses_right(self, payload: bytes) -> bool:
+        if not payload:
+            return False
+        codecs, sketcher = self._tasks.codecs, self._inspection.inspector.load_sketcher()
+        operands = create_known_operands(codecs.layout.model, self._tasks.attempt.number)
+        [losses] = codecs.decode_outputs([payload]).numpy()
+        return are_known_losses_right(codecs.layout.model, sketcher, operands, losses)

@@ -1,16 +1,15 @@
 """Draws the workers of one attempt, and moves a lost worker's share to others."""
 
 from collections import Counter
+from collections.abc import Iterable
 
-from stagewise.detection.eviction_policy import is_suspect, needs_admitted_share
+from stagewise.detection.worker_states import Outcome, State
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.status import DIVERGENCE_PREFIX
-from stagewise.verifier.attempt.tasks import StageTasks
-from stagewise.verifier.attempt.work_items import WorkItem
 from stagewise.verifier.scheduling.link import WorkerLink
-from stagewise.verifier.scheduling.pool import ActiveWorkers
+from stagewise.verifier.scheduling.pool import NO_WORKER_CAUSE, ActiveWorkers
 from stagewise.verifier.scheduling.routing import Router
-from stagewise.verifier.scheduling.workers import NO_WORKER_CAUSE
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import WorkItem
 
 NO_MEMORY_CAUSE = (
     "the workers have no memory for all microbatches: add workers, or lower "
@@ -25,16 +24,20 @@ class Shares:
         self.pool = tasks.pool
         self.tasks = tasks
         self.active = active
-        active.attempt = tasks.attempt
         self.work_items: dict[int, WorkItem] = {}
         self.scheduled_held_out: list[int] = []
         """The value of `ReduceReport.scheduled_held_out`."""
+        detector, links = self.pool.detector, active.links
         self._share_sizes = Counter[WorkerLink]()
-        self._selected_limits = {link: link.max_share_size for link in active.links.values()}
-        capacities = self.pool.capacity.compute_capacities(active.links)
-        # A selected worker gets no shadow share, so an empty share would omit its retest.
-        retested_ids = set(filter(self._needs_retest, active.links))
-        self._router = Router(capacities, tasks.host.random, retested_ids | active.starved_ids)
+        self._selected_limits = {link: link.max_share_size for link in links.values()}
+        self._selected_records = {key: detector.get_record(key) for key in links}
+        timings = {worker_id: link.timing for worker_id, link in links.items()}
+        capacities = self.pool.capacity.compute_capacities(timings)
+        # A selected worker gets no probe, so an empty share would omit its test.
+        tested_states = State.PROBATION, State.UNVERIFIED
+        tested_ids = {key for key in links if detector.get_state(key) in tested_states}
+        required_ids = tested_ids | active.selection.starved_ids
+        self._router = Router(capacities, tasks.host.random, required_ids)
 
     def has_room(self, microbatch_count: int = 1) -> bool:
         """Return False if workers are active, but the limit of each excludes this many more."""
@@ -45,7 +48,7 @@ class Shares:
         """Call it if microbatches have no room. The selection relied on the declared limits."""
         for link in self.active.links.values():
             if link.max_share_size < self._selected_limits[link]:
-                self.pool.detector.add_failure(link.worker_id)
+                self.pool.add_failure(link.worker_id)
 
     def compute_total_limit(self) -> int:
         """Return the number of microbatches for which the active workers have memory."""
@@ -55,17 +58,16 @@ class Shares:
         if not self.has_room(microbatch_count):
             self.blame_lowered_limits()
             raise RequestError("stalled", NO_MEMORY_CAUSE)
+        links = self.active.links
         while (worker_id := self._router.draw_worker()) is not None:
-            if (link := self.active.links.get(worker_id)) is None:
+            if (link := links.get(worker_id)) is None:
                 self._router.remove_worker(worker_id)
-            elif self._can_accept(link, microbatch_count) and not self._should_skip_link(
-                link, microbatch_count
+            elif self._is_preferred(link, microbatch_count) or (
+                self._can_accept(link, microbatch_count)
+                and not any(self._is_preferred(peer, microbatch_count) for peer in links.values())
             ):
-                link.last_share_attempt = self.tasks.attempt.number
                 self._share_sizes[link] += microbatch_count
                 return link
-        if all(link.last_error_code == "non_finite" for link in self.active.initial_links):
-            raise RequestError("stalled", DIVERGENCE_PREFIX + "no weight gradient is finite")
         raise RequestError("stalled", NO_WORKER_CAUSE)
 
     def find_complete_share(self, link: WorkerLink, microbatch_count: int) -> list[WorkItem]:
@@ -76,9 +78,11 @@ class Shares:
             return []
         return [work for work in self.work_items.values() if work.link is link]
 
-    def deactivate_link(self, link: WorkerLink) -> None:
+    def remove_link(self, link: WorkerLink) -> None:
+        """Give no more of this attempt's work to a worker that has not delivered."""
         if link in self.active:
-            self.pool.deactivate_link(link)
+            del self.active.links[link.worker_id]
+            self.pool.add_failure(link.worker_id)
 
     def reassign_work(self, work_items: list[WorkItem]) -> None:
         """Give `work_items` to another worker. The results that were handed on stay valid."""
@@ -87,19 +91,28 @@ class Shares:
             work.link = link
         self.tasks.request_takeover(work_items)
 
-    def _needs_retest(self, worker_id: int) -> bool:
-        """An attempt that the last strike covers cannot give another, so it is no retest."""
-        record, number = self.pool.detector.get_record(worker_id), self.tasks.attempt.number
-        is_tested = is_suspect(record, number) or needs_admitted_share(record, number)
-        return is_tested and number > record.last_strike_attempt
+    def record_outcomes(self, accepted_ids: Iterable[int]) -> None:
+        """Call it at the end of the attempt, with the workers whose uploads were accepted."""
+        detector = self.pool.detector
+        results = [item for work in self.work_items.values() for item in work.results.values()]
+        # Without a strike, a worker whose disputes stay undecided would be selected again.
+        failed_ids = {
+            item.worker_id for item in results if item.is_disputed and item.is_confirmed is False
+        }
+        for worker_id in sorted(failed_ids):
+            self.pool.add_failure(worker_id)
+        for worker_id in sorted(set(accepted_ids) - failed_ids):
+            if detector.get_record(worker_id) == self._selected_records[worker_id]:
+                detector.apply_event(worker_id, Outcome.PASS)
 
-    def _should_skip_link(self, link: WorkerLink, microbatch_count: int) -> bool:
-        """A slow device's allowance is for one microbatch, so others take the rest if they can."""
-        slow_links = self.active.slow_links
-        if link not in slow_links or self._share_sizes[link] + microbatch_count <= 1:
-            return False
-        peers = (peer for peer in self.active.links.values() if peer not in slow_links)
-        return any(self._can_accept(peer, microbatch_count) for peer in peers)
+    def _is_preferred(self, link: WorkerLink, microbatch_count: int) -> bool:
+        """A starved worker is planned with one microbatch, and an unverified one with none."""
+        is_starved = link.worker_id in self.active.selection.starved_ids
+        return (
+            self._can_accept(link, microbatch_count)
+            and self.pool.detector.get_record(link.worker_id).is_verified
+            and not (is_starved and self._share_sizes[link] + microbatch_count > 1)
+        )
 
     def _can_accept(self, link: WorkerLink, microbatch_count: int) -> bool:
         return self._share_sizes[link] + microbatch_count <= link.max_share_size

@@ -11,7 +11,6 @@ from collections.abc import Collection, Mapping
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
-from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.routing import (
     SELECTION_SLACK,
     choose_gradient_codec,
@@ -19,6 +18,7 @@ from stagewise.verifier.scheduling.routing import (
     compute_delay_factor,
     limit_capacities,
 )
+from stagewise.verifier.scheduling.timing import LinkTiming
 
 TIME_SAMPLE_COUNT = 4
 # Smaller uploads shorten the step, but their noise raises the loss: journal/overlapped-steps.md.
@@ -29,13 +29,9 @@ MAX_UPLINK_RATIO = 3
 OVERHEAD_TOLERANCE = 3.0
 # Shorter transfers count as equal: the worker's computation takes as long.
 MIN_BUSY_SECONDS = 0.003
-# A microbatch takes 7 forward passes with its claim, a weight gradient 3, and it has two hand-offs.
-GRADIENTS_PER_HAND_OFF = 7 / 3 / 2
 # An upload may end one budget after the start of Reduce. At a stage with spare time it gets only
 # this fraction, so that the checks of all stages do not coincide.
 LATER_STAGE_BUDGET_RATIO = 0.75
-# A shadow share has no upload if that would take more budgets than this.
-MAX_SHADOW_BUDGET_RATIO = 2
 
 
 class CapacityModel:
@@ -69,7 +65,7 @@ class CapacityModel:
         self.spare_times: deque[float] = deque(maxlen=TIME_SAMPLE_COUNT)
         """Recent times from the end of this stage's flow to the start of Reduce."""
 
-    def set_upload_budget(self, selected: Collection[WorkerLink], free_seconds: float) -> None:
+    def set_upload_budget(self, selected: Collection[LinkTiming], free_seconds: float) -> None:
         """Allow the time of an upload in `BUDGET_CODEC` on the typical uplink of the whole run.
 
         A slow stage then sends fewer bits instead of setting the pace, and a fast one sends more.
@@ -81,22 +77,18 @@ class CapacityModel:
         self.upload_budget_seconds = max(SELECTION_SLACK * seconds, free_seconds)
         self._max_uplink = MAX_UPLINK_RATIO * max(self.typical_uplink or 0.0, median)
 
-    def choose_gradient_codec(self, link: WorkerLink, is_early: bool) -> str:
+    def choose_gradient_codec(self, link: LinkTiming, is_early: bool) -> str:
         """An early upload starts when this stage's flow ends, before the Reduce phase."""
         target_seconds = self._get_upload_target(is_early)
         return choose_gradient_codec(
             self._upload_sizes, min(link.uplink, self._max_uplink), target_seconds
         )
 
-    def compute_upload_delay(self, link: WorkerLink) -> float:
+    def compute_upload_delay(self, link: LinkTiming) -> float:
         """Return by how many seconds the worker's smallest upload exceeds the target."""
         return self._min_upload_size / link.uplink - self._get_upload_target(is_early=True)
 
-    def can_upload_shadow_share(self, link: WorkerLink) -> bool:
-        max_seconds = MAX_SHADOW_BUDGET_RATIO * self.upload_budget_seconds
-        return self._min_upload_size <= link.uplink * max_seconds
-
-    def compute_capacities(self, links: Mapping[int, WorkerLink]) -> dict[int, float]:
+    def compute_capacities(self, links: Mapping[int, LinkTiming]) -> dict[int, float]:
         """Return the relative share of each worker."""
         overhead = statistics.median_low(
             link.hand_off_seconds - self._compute_transfer_seconds(link) for link in links.values()
@@ -131,16 +123,15 @@ class CapacityModel:
         seconds = statistics.median(shares[key] * busy_times[key] for key in shares)
         return self._microbatch_count * seconds / sum(shares.values())
 
-    def _compute_busy_seconds(self, link: WorkerLink, max_overhead: float) -> float:
+    def _compute_busy_seconds(self, link: LinkTiming, max_overhead: float) -> float:
         """Return how long one hand-off occupies the worker's link, its device or its queue."""
         return max(
             self._compute_transfer_seconds(link),
-            GRADIENTS_PER_HAND_OFF * link.gradient_seconds,
             link.hand_off_seconds - max_overhead,
             MIN_BUSY_SECONDS,
         )
 
-    def _compute_transfer_seconds(self, link: WorkerLink) -> float:
+    def _compute_transfer_seconds(self, link: LinkTiming) -> float:
         size = self._codecs.hand_off_size
         return max(self.compression_ratio * size / link.uplink, size / link.downlink)
 

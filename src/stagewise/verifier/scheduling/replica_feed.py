@@ -3,7 +3,7 @@
 import asyncio
 import statistics
 from collections import deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -11,24 +11,17 @@ import msgspec
 from torch import Tensor
 
 from stagewise.codecs.replica import ReplicaCodec
-from stagewise.model.layout import StageLayout
-from stagewise.model.memory import estimate_share_bytes
 from stagewise.protocol.base import Done
 from stagewise.protocol.worker import DeltaPart, WeightsChunk, WeightsDelta
 from stagewise.storage.footprint import MIN_DELTA_COUNT, MIN_LARGE_REPLICA_BYTES
 from stagewise.training.state import StageState
 from stagewise.transport.host import Disk
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resource, WorkerLink
+from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.replica_download import ReplicaDownload
+from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 
 CHUNK_SIZE = 256 * 1024
 CHUNK_WINDOW = 8
-MAX_RETAINED_COUNT = 20
-MAX_ARCHIVED_COUNT = 8
-ARCHIVE_MEMORY_FRACTION = 2 / 3
-"""Of the memory for a worker's largest share, beside which it has as much again."""
-MIN_DELTA_MEMORY_BYTES = 16 << 20
-"""A worker has one byte for each parameter to store deltas, and at least this much."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -54,27 +47,18 @@ class ReplicaFeed:
     def __init__(
         self,
         disk: Disk,
-        layout: StageLayout,
         codec: ReplicaCodec,
         state: StageState,
         max_steps_in_flight: int,
         get_attempt_number: Callable[[], int],
     ) -> None:
         self._disk = disk
-        self._layout = layout
         self._get_attempt_number = get_attempt_number
         self._is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
         self._codec = codec
         self._replicas = deque([_get_replica(state)], maxlen=max_steps_in_flight)
-        # With one more, a shadow share can still be audited after its attempt has ended.
+        # With one more, a probe can still start after its attempt has ended.
         self._retained_count = max_steps_in_flight + 1
-        memory_bytes = max(MIN_DELTA_MEMORY_BYTES, state.replica.numel())
-        stored_size = codec.full_size if codec.name == "float32" else codec.packing.packed_size
-        self._max_retained_count = min(MAX_RETAINED_COUNT, memory_bytes // stored_size)
-        self.retained_hashes = [state.replica_hash]
-        """The replicas of a worker that has applied every delta, newest first."""
-        self.archived_hashes: list[str] = []
-        """Older replicas that a verdict still needs. Workers keep the first that fit."""
         self._deltas: dict[str, WeightsDelta] = {}
         """By the hash of the replica that each applies to, oldest first."""
         self._max_delta_count = max(MIN_DELTA_COUNT, codec.full_size // codec.delta_size)
@@ -90,27 +74,11 @@ class ReplicaFeed:
             self._replicas.popleft()
         return next((replica for replica in self._replicas if replica.version == version), None)
 
-    def publish_state(
-        self, state: StageState, delta: memoryview, pinned_hashes: Sequence[str]
-    ) -> None:
-        """Advance by one committed step. Workers keep the first `pinned_hashes` that fit."""
+    def publish_state(self, state: StageState, delta: memoryview) -> None:
+        """Advance by one committed step."""
         if state.replica_hash != self.replica_hash:
-            hashes = [state.replica_hash, *self.retained_hashes]
-            candidates = enumerate(hashes[: self._max_retained_count], 1)
-            count = max(
-                [self._retained_count, *(n for n, item in candidates if item in pinned_hashes)]
-            )
-            self.retained_hashes = hashes[:count]
-            older = {*hashes, *self.archived_hashes}.difference(self.retained_hashes)
-            archived = [item for item in pinned_hashes if item in older]
-            self.archived_hashes = archived[:MAX_ARCHIVED_COUNT]
             self._deltas[self.replica_hash] = WeightsDelta(
-                self.replica_hash,
-                state.replica_hash,
-                delta,
-                count,
-                pinned_count=count - self._retained_count,
-                archived_hashes=self.archived_hashes,
+                self.replica_hash, state.replica_hash, delta, self._retained_count
             )
             self._deltas.pop(state.replica_hash, None)
         self._replicas.append(_get_replica(state))
@@ -160,31 +128,23 @@ class ReplicaFeed:
     def _find_next_delta(self, link: WorkerLink) -> WeightsDelta | None:
         return self._deltas.get(link.replica_hashes[0]) if link.replica_hashes else None
 
-    def _select_archived_hashes(self, link: WorkerLink, hashes: list[str]) -> list[str]:
-        """The worker's limit already accounts for the replicas that it has archived."""
-        size = ARCHIVE_MEMORY_FRACTION * estimate_share_bytes(self._layout, link.max_share_size)
-        count = max(len(link.archived_hashes), int(size / self._codec.full_size))
-        return list(filter(link.has_replica, hashes))[:count]
-
     def _send_delta(self, link: WorkerLink, delta: WeightsDelta) -> asyncio.Future[Done | None]:
-        link.archived_hashes = self._select_archived_hashes(link, delta.archived_hashes)
-        delta = msgspec.structs.replace(delta, archived_hashes=link.archived_hashes)
         link.replica_hashes = [delta.replica_hash, *link.replica_hashes][: delta.retained_count]
         # Only a worker with admitted work has hand-offs that must pass between the parts.
-        size = link.compute_slice_size(link.downlink) if link.planned_uplink else len(delta.delta)
+        size, timing = len(delta.delta), link.timing
+        if self._get_attempt_number() < link.last_admitted_attempt + self._retained_count:
+            size = timing.compute_slice_size(timing.downlink)
         *offsets, last_offset = range(0, len(delta.delta), size)
         for offset in offsets:
             part = DeltaPart(offset, delta.delta[offset : offset + size])
-            link.send_request(
-                part, Done, RequestCost(RequestKind.TRANSFER, size), Resource.DOWNLINK
-            )
+            link.send_request(part, Done, RequestCost(RequestKind.TRANSFER, size), Queue.WEIGHTS)
         last = msgspec.structs.replace(delta, delta=delta.delta[last_offset:], offset=last_offset)
         cost = RequestCost(RequestKind.WEIGHTS, len(last.delta))
         start_time, is_queued = asyncio.get_running_loop().time(), bool(link.pending)
-        reply = link.send_request(last, Done, cost, Resource.DOWNLINK)
+        reply = link.send_request(last, Done, cost, Queue.WEIGHTS)
         if not offsets:
             reply.add_done_callback(
-                lambda _: link.record_download(len(last.delta), start_time, is_queued)
+                lambda _: timing.record_download(len(last.delta), start_time, is_queued)
             )
         return reply
 
@@ -215,8 +175,8 @@ class ReplicaFeed:
                 return False
         if await replies[-1] is None:
             return False
-        link.record_download(replica.size - start, start_time)
-        link.replica_hashes, link.archived_hashes = [replica.replica_hash], []
+        link.timing.record_download(replica.size - start, start_time)
+        link.replica_hashes = [replica.replica_hash]
         return True
 
 

@@ -1,4 +1,4 @@
-"""Decides which workers get admitted work, how much, and in what order. Pure.
+"""Decides how much admitted work each selected worker gets, and in what order. Pure.
 
 The relative evidence of the detector assumes that a worker's tasks are drawn at random,
 independent of their content and of the upstream route. `Router` therefore fixes a secret order of
@@ -8,8 +8,7 @@ workers in advance, and never picks "the next free worker".
 import heapq
 import random
 import statistics
-from collections.abc import Container, Iterable, Mapping, Sequence
-from typing import Protocol, TypeVar
+from collections.abc import Container, Mapping
 
 # No worker's expected share exceeds this multiple of the median share, however fast its link is.
 MAX_SHARE_RATIO = 4.0
@@ -21,18 +20,6 @@ SELECTION_SLACK = 1.05
 # than speed. See journal/scheduler.md.
 HOP_TIME_EXPONENT = 0.5
 MIN_DELAY_FACTOR = 0.02
-# With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
-ROTATION_FRACTION = 0.2
-
-
-class _Candidate(Protocol):
-    last_admitted_attempt: int
-
-    @property
-    def uplink(self) -> float: ...
-
-
-Candidate = TypeVar("Candidate", bound=_Candidate)
 
 
 class Router:
@@ -80,19 +67,6 @@ class Router:
         heapq.heappush(self._schedule, (virtual_time, worker_id, task_index))
 
 
-def select_rotating(by_speed: Sequence[Candidate], count: int, rotates: bool) -> list[Candidate]:
-    """Select the fastest. Slow uplinks cannot carry an upload in every step, and alternate."""
-    margin = round(ROTATION_FRACTION * count) * rotates
-    min_uplink = by_speed[count - 1].uplink / 2  # Alternation halves the load.
-    slower = [
-        item for item in by_speed[count - margin : count + margin] if item.uplink >= min_uplink
-    ]
-    return [
-        *by_speed[: count - margin],
-        *sorted(slower, key=lambda worker: worker.last_admitted_attempt)[:margin],
-    ]
-
-
 def limit_capacities(capacities: Mapping[int, float]) -> dict[int, float]:
     """Return each capacity relative to the median, and within the limits of a share."""
     median = statistics.median_low(capacities.values())
@@ -113,18 +87,6 @@ def compute_capacity(busy_seconds: float, latency_seconds: float) -> float:
 def compute_delay_factor(delay_seconds: float, max_delay_seconds: float) -> float:
     """Return the multiplier of a worker's capacity, if it starts or ends later than its peers."""
     return min(max(1 - delay_seconds / max_delay_seconds, MIN_DELAY_FACTOR), 1.0)
-
-
-def compute_transfer_budget(
-    rates: Iterable[float], size: int, worker_count: int, free_seconds: float
-) -> float:
-    """Return the seconds that a transfer may take.
-
-    That is the time in which the fastest `worker_count` of `rates` (bytes per second) transfer
-    `size` bytes, but at least `free_seconds`, which do not slow the step noticeably.
-    """
-    slowest_rate = sorted(rates, reverse=True)[: max(1, worker_count)][-1]
-    return max(SELECTION_SLACK * size / slowest_rate, free_seconds)
 
 
 def choose_gradient_codec(sizes: Mapping[str, int], uplink: float, budget_seconds: float) -> str:

@@ -1,23 +1,24 @@
 """The workers of one stage over time: connections, weights, and what each volunteer is told."""
 
 import asyncio
+import functools
 from collections.abc import Callable, Container, Mapping
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
-from stagewise.detection.audits.sampling import bound_audit_size
 from stagewise.detection.detector import StageDetector
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.status import WorkerState
 from stagewise.protocol.trusted import WorkerReport
-from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready, ShareLimit, Suspend
+from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready, ShareLimit
 from stagewise.training.state import StageState
 from stagewise.transport.connection import Connection
-from stagewise.transport.host import Disk
+from stagewise.transport.host import Host
+from stagewise.verifier.audits.probes import Probes
 from stagewise.verifier.scheduling.deadlines import Deadlines
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.maintenance import MAX_LINK_SAMPLE_SIZE, WorkerMaintenance
-from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.pool import NO_WORKER_CAUSE, WorkerPool
 from stagewise.verifier.scheduling.replica_feed import Replica, ReplicaFeed
 
 # Workers take two seconds of silence as a sign that their verifier may have been replaced.
@@ -26,7 +27,6 @@ PROGRESS_SECONDS = 0.7
 SETTLE_SECONDS = 1.5
 SETTLED_FRACTION = 0.75
 NO_LEADER_ACTIVITY = "waiting for the run: the verifier cannot follow a coordinator"
-NO_WORKER_CAUSE = "no verified live worker"
 FRAME_OVERHEAD_BYTES = 64 * 1024
 
 
@@ -35,7 +35,7 @@ class StageWorkers:
 
     def __init__(
         self,
-        disk: Disk,
+        host: Host,
         config: RunConfig,
         codecs: StageCodecs,
         state: StageState,
@@ -43,10 +43,10 @@ class StageWorkers:
     ) -> None:
         self._config = config
         self.pool = WorkerPool(config, codecs, detector)
-        self.deadlines = Deadlines(config, codecs.layout, self.pool)
+        self.deadlines = Deadlines(config, self.pool)
+        self.probes = Probes(host, codecs, self.pool)
         self.feed = ReplicaFeed(
-            disk,
-            codecs.layout,
+            host.disk,
             codecs.replica,
             state,
             config.training.max_steps_in_flight,
@@ -61,9 +61,6 @@ class StageWorkers:
         self.allow_settling()
         self._new_links = asyncio.Queue[WorkerLink]()
         largest_task = MAX_TASK_SIZE * codecs.hand_off_size
-        largest_task = max(
-            largest_task, bound_audit_size(codecs.layout, config.training.microbatch_count)
-        )
         largest_reply = max(largest_task, MAX_LINK_SAMPLE_SIZE, *self.pool.upload_sizes.values())
         self._max_frame_bytes = largest_reply + FRAME_OVERHEAD_BYTES
 
@@ -72,23 +69,24 @@ class StageWorkers:
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.deadlines.enforce_deadlines())
+                group.create_task(self.probes.run())
                 group.create_task(self._send_progress(has_leader))
                 while True:
-                    group.create_task(self.maintenance.maintain_worker(await self._new_links.get()))
+                    link = await self._new_links.get()
+                    is_paused = functools.partial(self.probes.needs_current_weights, link)
+                    group.create_task(self.maintenance.maintain_worker(link, is_paused))
         finally:
             for link in list(self.pool.links.values()):
                 link.connection.close("this verifier no longer runs the stage")
 
     def add_worker(self, worker_id: int, connection: Connection, declared: Ready) -> None:
-        link = WorkerLink(worker_id, connection, declared)
+        link = WorkerLink(worker_id, connection, declared, self.pool.typical_overheads)
 
         def handle_message(message: Message) -> None:
             if isinstance(message, Drain):
                 link.is_draining = True
             elif isinstance(message, ShareLimit):
                 link.max_share_size = message.max_share_size
-            elif isinstance(message, Suspend):
-                self.pool.detector.suspend_worker(worker_id)
             else:
                 connection.close(f"a worker may not send {type(message).__name__} after Ready")
                 raise RequestError("unexpected_message", type(message).__name__)
@@ -99,7 +97,6 @@ class StageWorkers:
         connection.closed.add_done_callback(lambda _: self.pool.remove_link(link))
         self.feed.adopt_declared_replicas(link)
         self.pool.add_link(link)
-        self.pool.request_self_test(link)
         self._new_links.put_nowait(link)
 
     def disconnect_ineligible(self, eligible_ids: Container[int]) -> None:
@@ -109,8 +106,7 @@ class StageWorkers:
 
     def publish_step(self, state: StageState, delta: memoryview) -> None:
         self._version = state.version
-        self.pool.declining_ids.clear()
-        self.feed.publish_state(state, delta, self.maintenance.get_pinned_hashes())
+        self.feed.publish_state(state, delta)
 
     def prepare_attempt(self, version: int) -> Replica:
         """Select the workers for an attempt on the weights of `version`, or refuse it."""
@@ -118,7 +114,13 @@ class StageWorkers:
             raise RequestError("stalled", f"the verifier does not have weight version {version}")
         if (shortage := self._select_workers(replica.replica_hash)) is not None:
             raise RequestError("stalled", shortage)
+        self.deadlines.drain_delays()
         return replica
+
+    def update_workers(self) -> None:
+        """Start the probes, transfers and measurements that are due."""
+        self.probes.start_due_probes()
+        self.maintenance.update_workers()
 
     def allow_settling(self) -> None:
         """Give the workers a moment to reconnect, or to finish the tasks of a refused attempt."""
@@ -154,8 +156,7 @@ class StageWorkers:
             WorkerReport(
                 worker_id,
                 self._get_state(link),
-                8 * link.uplink,
-                detector.is_suspect(worker_id),
+                8 * link.timing.uplink,
                 detector.export_record(worker_id),
             )
             for worker_id, link in self.pool.links.items()
@@ -166,7 +167,7 @@ class StageWorkers:
         self.pool.select_workers(replica_hash)
         live = self.pool.list_live_links(replica_hash)
         ready_count = _count_ready_links(live)
-        if not self.pool.selected:
+        if not self.pool.selection.links:
             return NO_WORKER_CAUSE
         if ready_count < self.pool.quorum.required_count:
             return self.pool.quorum.describe_shortage(ready_count, "are live")
@@ -177,7 +178,7 @@ class StageWorkers:
             return "offline"
         if self.feed.replica_hash not in link.replica_hashes:
             return "downloading"
-        return "active" if link.worker_id in self.pool.selected else "shadow"
+        return "active" if link.worker_id in self.pool.selection.links else "shadow"
 
     def _describe_activity(self, link: WorkerLink) -> str:
         """A worker is not told whether its tasks are admitted work."""
@@ -195,12 +196,8 @@ class StageWorkers:
                 link.connection.notify(
                     Progress(self._version, accepted_count, activity, has_leader(), audited_count)
                 )
-                if link.is_draining and not self._has_open_work(link):
+                if link.is_draining and not (self.pool.is_active(link) or link.is_awaited):
                     link.connection.close("drained")
-
-    def _has_open_work(self, link: WorkerLink) -> bool:
-        is_verdict_pending = self.maintenance.is_verdict_pending(link)
-        return self.pool.is_active(link) or link.is_awaited or is_verdict_pending
 
 
 def _count_ready_links(links: list[WorkerLink]) -> int:

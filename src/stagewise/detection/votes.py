@@ -1,0 +1,89 @@
+"""Decides a claim from the digests that workers have returned for the same result. Pure.
+
+Honest digests are equal on any operands. A quorum includes an honest worker, so the digest of a
+quorum is right, and every other is wrong.
+
+If more than a third of a stage are hostile, that no longer holds. Two rules then keep honest
+workers from strikes. A quorum blames nobody if it has a rival. And *violators*, the workers whose
+own results the statistics reject, do not count toward a quorum that blames.
+"""
+
+from collections import Counter
+from collections.abc import Container, Mapping
+from typing import NamedTuple
+
+from stagewise.detection.membership import Quorum
+
+MIN_LEAD = 2
+"""A closer dispute asks further workers if there are any, so that a rival quorum can show."""
+
+
+class Decision(NamedTuple):
+    """The result of a vote to which no further worker contributes."""
+
+    is_confirmed: bool
+    outvoted_ids: frozenset[int] = frozenset()
+
+    @property
+    def is_decided(self) -> bool:
+        return self.is_confirmed or bool(self.outvoted_ids)
+
+
+class Vote(NamedTuple):
+    """The digests of one result so far."""
+
+    claimant_id: int
+    digests: Mapping[int, bytes]
+    """By worker ID, including the claimant's."""
+    auditor_count: int
+    """This many peers confirm the claim if none contradicts it."""
+    quorum: Quorum
+    violator_ids: Container[int] = ()
+    is_violation: bool = False
+    """Whether the statistics reject the claimed result."""
+
+    @property
+    def is_disputed(self) -> bool:
+        return len(set(self.digests.values())) > 1
+
+    def count_missing_digests(self) -> int:
+        """Return the fewest further workers, none of them a violator, that can end the vote."""
+        if not self.is_disputed:
+            auditor_ids = self.digests.keys() - {self.claimant_id}
+            return self.auditor_count - sum(key not in self.violator_ids for key in auditor_ids)
+        _, count, rival_count = self._rank_credible_digests()
+        return max(self.quorum.size, self.quorum.required_count, rival_count + MIN_LEAD) - count
+
+    def decide_claim(self) -> Decision:
+        quorum, digests = self.quorum, self.digests
+        if not self.is_disputed:
+            has_quorum = len(digests) >= quorum.required_count
+            return Decision(has_quorum or self.count_missing_digests() <= 0)
+        claim = digests.get(self.claimant_id)
+        supporter_ids = {key for key, item in digests.items() if item == claim}
+        opponent_ids = digests.keys() - supporter_ids
+        is_supported = len(supporter_ids) >= max(quorum.size, quorum.required_count)
+        digest, count, rival_count = self._rank_credible_digests()
+        # In a stage of two, a violation replaces the second opponent.
+        count += self.is_violation and count == 1 and quorum.member_count <= len(digests) == 2
+        if count >= quorum.size > rival_count:
+            outvoted_ids = frozenset(key for key, item in digests.items() if item != digest)
+            return Decision(is_supported and digest == claim, outvoted_ids)
+        is_credible = self._has_non_violator(supporter_ids) or not self._has_non_violator(
+            opponent_ids
+        )
+        return Decision(is_supported and is_credible and len(supporter_ids) > len(opponent_ids))
+
+    def _has_non_violator(self, worker_ids: set[int]) -> bool:
+        return any(key not in self.violator_ids for key in worker_ids)
+
+    def _rank_credible_digests(self) -> tuple[bytes | None, int, int]:
+        """Return the most frequent digest that can blame, its count, and the next highest count."""
+        violation = self.digests.get(self.claimant_id) if self.is_violation else None
+        counts = Counter(
+            digest
+            for worker_id, digest in self.digests.items()
+            if worker_id not in self.violator_ids and digest != violation
+        )
+        (digest, count), (_, rival_count), *_ = *counts.most_common(2), (None, 0), (None, 0)
+        return digest, count, rival_count

@@ -1,0 +1,166 @@
+"""The statistical checks of one attempt's hand-offs and uploads."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+from torch import Tensor
+
+from stagewise.codecs.gradient_decoder import GradientDecoder
+from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.hand_offs.observation import Flag, Observation
+from stagewise.detection.uploads.checksum import UploadChecksum
+from stagewise.protocol.trusted import Direction
+from stagewise.verifier.scheduling.replica_feed import Replica
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import NOT_FINITE_FLAG, UploadClaim, WorkItem, list_observations
+
+MAX_MAGNITUDES = {Direction.FORWARD: 2.0**48, Direction.BACKWARD: 2.0**24}
+"""A larger input gradient could overflow the weight gradients of honest workers at every earlier
+stage, and a larger activation the statistics of the next."""
+# Results are inspected in batches of about this many values, one thread for each. A smaller batch
+# costs more interpreter time for each result, and a larger one delays the event loop.
+INSPECTION_BATCH_ELEMENTS = 2**17
+# The checks of a larger stage copy their tables in a thread, while the first tasks are running.
+MAX_INLINE_COPY_PARAMETERS = 2**20
+
+Value = TypeVar("Value")
+
+
+def create_decoder(codecs: StageCodecs, upload: UploadClaim) -> GradientDecoder:
+    codec = codecs.get_gradient_codec(upload.upload_format.codec)
+    return codec.create_decoder(upload.payload, upload.upload_format.seed)
+
+
+class Inspection:
+    """Sets the flags of claims, from the weights and the baselines at the start of the attempt."""
+
+    def __init__(self, tasks: StageTasks, replica: Replica) -> None:
+        self._tasks = tasks
+        self._codecs = codecs = tasks.codecs
+        self.inspector = tasks.pool.detector.begin_attempt(
+            tasks.attempt.number, replica.version, replica.values
+        )
+        self._table_copy: asyncio.Future[None] | None = None
+        arguments = replica.values, tasks.host.random.getrandbits(63)
+        if codecs.layout.parameter_count <= MAX_INLINE_COPY_PARAMETERS:
+            self._copy_tables(*arguments)
+        else:
+            self._table_copy = asyncio.ensure_future(
+                tasks.host.run_blocking(self._copy_tables, *arguments)
+            )
+        self._checksum_lock = asyncio.Lock()
+        self._has_passed_upload = False
+        element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
+        self.batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
+
+    async def map_batches(
+        self, function: Callable[[list[WorkItem]], list[Value]], work_items: list[WorkItem]
+    ) -> list[Value]:
+        """Return the result of a blocking `function` for each work item, using several threads."""
+        size, run_blocking = self.batch_size, self._tasks.hand_off_host.run_blocking
+        if len(work_items) <= size:
+            return await run_blocking(function, work_items)
+        batches = [work_items[start : start + size] for start in range(0, len(work_items), size)]
+        calls = (run_blocking(function, batch) for batch in batches)
+        return [result for results in await asyncio.gather(*calls) for result in results]
+
+    def select_finite_results(
+        self, direction: Direction, work_items: list[WorkItem]
+    ) -> list[WorkItem]:
+        """Return the work items whose results are in range, and flag the others."""
+        codecs = self._codecs
+        if direction is Direction.BACKWARD and codecs.layout.is_first:
+            return work_items
+        codec = codecs.output if direction is Direction.FORWARD else codecs.hand_off
+        limit = MAX_MAGNITUDES[direction]
+        for result in (work.results[direction] for work in work_items):
+            if not (result.payload and codec.measure_magnitude(result.payload) < limit):
+                result.flag = NOT_FINITE_FLAG
+        return [work for work in work_items if work.results[direction].flag is None]
+
+    async def inspect_results(self, direction: Direction, work_items: list[WorkItem]) -> None:
+        """Measure finite results. Those of the forward pass must be measured first."""
+        is_forward = direction is Direction.FORWARD
+        await self._wait_for_tables()
+        observe = self._observe_forward if is_forward else self._observe_backward
+        observations = await self.map_batches(observe, work_items)
+        for work, observation in zip(work_items, observations, strict=True):
+            work.results[direction].observation = observation
+
+    def flag_results(self, direction: Direction, cohort: Sequence[WorkItem]) -> None:
+        """Compare the measured results with the baseline and with each other."""
+        observations = list_observations(cohort, direction)
+        flags = self.inspector.find_flags(observations, direction is Direction.FORWARD)
+        shares = defaultdict[int, list[WorkItem]](list)
+        for work in cohort:
+            result = work.results[direction]
+            result.flag = result.flag or flags.get(work.microbatch)
+            shares[result.worker_id].append(work)
+        for worker_id, share in shares.items():
+            violations = [work for work in share if work.results[direction].is_violation]
+            self.record_violations(worker_id, violations, len(share))
+
+    def record_violations(
+        self, worker_id: int, work_items: Sequence[WorkItem], result_count: int
+    ) -> None:
+        microbatches, number = {work.microbatch for work in work_items}, self._tasks.attempt.number
+        self._tasks.pool.violators.add_violations(worker_id, number, microbatches, result_count)
+
+    async def inspect_upload(self, upload: UploadClaim, is_repeated: bool) -> None:
+        """Test an upload against the share's hand-offs.
+
+        If peers have repeated it, the checksum only guards against a stage without an honest
+        worker. One such upload that passes is therefore enough for the attempt.
+        """
+        await self._wait_for_tables()
+        if not is_repeated:
+            return await self._flag_upload(upload)
+        async with self._checksum_lock:
+            if not self._has_passed_upload:
+                await self._flag_upload(upload)
+                self._has_passed_upload = upload.flag is None
+
+    async def _flag_upload(self, upload: UploadClaim) -> None:
+        upload.flag = await self._tasks.host.run_blocking(self._evaluate_checksum, upload)
+        if upload.is_violation:
+            self.record_violations(upload.worker_id, upload.share, len(upload.share))
+
+    def _copy_tables(self, replica: Tensor, checksum_seed: int) -> None:
+        self.inspector.load_sketcher()
+        self._checksum = UploadChecksum(self._codecs, replica, checksum_seed)
+
+    async def _wait_for_tables(self) -> None:
+        if self._table_copy is not None:
+            await asyncio.shield(self._table_copy)
+
+    def _evaluate_checksum(self, upload: UploadClaim) -> Flag | None:
+        return self._checksum.evaluate_upload(
+            [work.input for work in upload.share],
+            [work.output for work in upload.share],
+            [work.output_gradient for work in upload.share],
+            [work.input_gradient for work in upload.share],
+            create_decoder(self._codecs, upload),
+            self._codecs.get_gradient_codec(upload.upload_format.codec).relative_error,
+        )
+
+    def _observe_forward(self, work_items: Sequence[WorkItem]) -> list[Observation]:
+        return self.inspector.observe_forward(
+            [work.results[Direction.FORWARD].worker_id for work in work_items],
+            [work.microbatch for work in work_items],
+            *self._codecs.view_forward(
+                [work.input for work in work_items], [work.output for work in work_items]
+            ),
+            self._codecs.decode_labels([work.labels for work in work_items]),
+        )
+
+    def _observe_backward(self, work_items: Sequence[WorkItem]) -> list[Observation]:
+        return self.inspector.observe_backward(
+            [work.results[Direction.BACKWARD].worker_id for work in work_items],
+            list_observations(work_items, Direction.FORWARD),
+            *self._codecs.view_backward(
+                [work.output_gradient for work in work_items],
+                [work.input_gradient for work in work_items],
+            ),
+        )

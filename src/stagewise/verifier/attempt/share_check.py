@@ -1,0 +1,81 @@
+"""Verifies one worker's share: peers audit its claims while its upload is in transit."""
+
+import asyncio
+import enum
+from collections.abc import Sequence
+
+from stagewise.verifier.attempt.inspection import Inspection
+from stagewise.verifier.audits.audit import start_audit
+from stagewise.verifier.audits.auditors import Auditors
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.work_items import UploadClaim
+
+
+class Verdict(enum.Enum):
+    """What becomes of a share."""
+
+    ACCEPT = enum.auto()
+    REDO_UPLOAD = enum.auto()
+    """Nothing speaks against its hand-offs, so a peer can supply the weight gradient."""
+    REJECT = enum.auto()
+
+
+class ShareCheck:
+    """One claimed upload, and the hand-offs of its share."""
+
+    def __init__(self, auditors: Auditors, inspection: Inspection, upload: UploadClaim) -> None:
+        self.upload = upload
+        self.link = upload.share[0].link
+        self._auditors = auditors
+        self._inspection = inspection
+        self._tasks = tasks = auditors.tasks
+        self._has_payload = False
+        is_sampled = (
+            tasks.host.random.random() < tasks.pool.config.verification.audit_fraction
+            # The codec's noise can hide the gradient of a dropped microbatch from the checksum.
+            or tasks.has_excluded_work(upload.share)
+            or any(len(work.worker_ids) > 1 for work in upload.share)
+            or inspection.inspector.needs_loss_audits()
+        )
+        self._auditor_count = auditors.count_routine_auditors() if is_sampled else 0
+
+    async def verify_upload(self) -> Verdict:
+        upload = self.upload
+        if upload.is_violation:  # It is not finite, and has no payload.
+            self._inspection.record_violations(upload.worker_id, upload.share, len(upload.share))
+            return await self.repeat_audit()
+        fetch = asyncio.create_task(self._fetch_payload())
+        try:
+            await self.repeat_audit()
+            if self._auditors.is_outvoted(upload.worker_id) and not upload.is_confirmed:
+                return self._decide_verdict()
+            self._has_payload = await fetch
+        finally:
+            fetch.cancel()
+        if self._has_payload:
+            is_repeated = upload.is_audited and bool(upload.is_confirmed and upload.reviews)
+            await self._inspection.inspect_upload(upload, is_repeated)
+        if upload.flag is None:
+            return self._decide_verdict()
+        self._auditor_count = self._auditors.count_routine_auditors()
+        return await self.repeat_audit()
+
+    async def repeat_audit(self, added_links: Sequence[WorkerLink] = ()) -> Verdict:
+        """Audit further if there has been a flag, a dispute, a strike or an eviction since."""
+        upload = self.upload
+        await start_audit(self._auditors, upload.share, self._auditor_count, upload, added_links)
+        return self._decide_verdict()
+
+    async def _fetch_payload(self) -> bool:
+        tasks, pool = self._tasks, self._tasks.pool
+        size = pool.upload_sizes[self.upload.upload_format.codec]
+        await pool.upload_budget.reserve_bytes(tasks.attempt, size)
+        return await tasks.fetch_upload(self.link, self.upload)
+
+    def _decide_verdict(self) -> Verdict:
+        upload = self.upload
+        if any(work.is_tainted for work in upload.share):
+            return Verdict.REJECT
+        if upload.is_confirmed and upload.is_violation:  # Any peer would send the same.
+            return Verdict.REJECT
+        return Verdict.ACCEPT if upload.is_confirmed and self._has_payload else Verdict.REDO_UPLOAD

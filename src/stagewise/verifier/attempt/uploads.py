@@ -1,0 +1,127 @@
+"""Collects verified uploads that cover exactly a set of microbatches.
+
+An upload is one worker's sum over a fixed list of microbatches. If the set loses one of them, the
+whole upload is discarded and the worker sends a new one, so a microbatch is never partly applied
+and never subtracted. That also makes it safe to collect uploads early, for the expected set.
+"""
+
+import asyncio
+from collections.abc import Collection, Coroutine, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from stagewise.storage.blob_progress import cancel_tasks
+from stagewise.verifier.attempt.inspection import Inspection
+from stagewise.verifier.attempt.share_check import ShareCheck, Verdict
+from stagewise.verifier.attempt.shares import Shares
+from stagewise.verifier.audits.auditors import Auditors
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.work_items import WorkItem, group_by_worker
+
+# Every worker that redoes a part of a share sends a full-size upload. Each redo in an attempt
+# therefore uses one worker fewer than the last, or many failures would multiply the traffic.
+REDO_WORKER_COUNT = 3
+
+
+@dataclass(eq=False)
+class _Entry:
+    share: list[WorkItem]
+    task: asyncio.Task[None] | None = None
+    accepted: ShareCheck | None = None
+
+
+class Uploads:
+    """The uploads of one attempt at one stage. Each work item is in at most one."""
+
+    def __init__(self, shares: Shares, auditors: Auditors, inspection: Inspection) -> None:
+        self._shares = shares
+        self._auditors = auditors
+        self._inspection = inspection
+        self.is_early = True
+        """False once the Reduce phase has begun, so that no spare time is left."""
+        self.rejected: set[WorkItem] = set()
+        """No upload can cover these."""
+        self._entries: list[_Entry] = []
+        self._tasks: list[asyncio.Task[None]] = []
+        self._redo_worker_count = REDO_WORKER_COUNT
+
+    def list_accepted(self) -> list[ShareCheck]:
+        return [entry.accepted for entry in self._entries if entry.accepted is not None]
+
+    def start_upload(self, share: list[WorkItem]) -> None:
+        self._entries.append(entry := _Entry(share))
+        self._start_task(entry, self._collect_upload(entry))
+
+    def cover_work(self, work_items: Collection[WorkItem]) -> None:
+        """Discard the uploads that have other work, and start those that are missing."""
+        self.rejected.update(work for work in work_items if work.is_tainted)
+        missing = dict.fromkeys(work for work in work_items if work not in self.rejected)
+        for entry in list(self._entries):
+            if all(work in missing for work in entry.share):
+                for work in entry.share:
+                    del missing[work]
+            else:
+                self._entries.remove(entry)
+                cancel_tasks([entry.task] if entry.task else [])
+        for share in group_by_worker(missing):
+            self.start_upload(share)
+
+    def repeat_audit(self, check: ShareCheck, added_links: Sequence[WorkerLink] = ()) -> None:
+        """Withdraw the acceptance of `check`, until `ShareCheck.repeat_audit` renews it."""
+
+        async def renew_verdict() -> None:
+            self._apply_verdict(entry, await check.repeat_audit(added_links), check)
+
+        entry = next(entry for entry in self._entries if entry.accepted is check)
+        entry.accepted = None
+        self._start_task(entry, renew_verdict())
+
+    async def wait_for_verdicts(self) -> None:
+        """Cancelling this call cancels no upload."""
+        for task in self._tasks:
+            if not task.done():
+                await asyncio.wait([task])
+            if not task.cancelled():
+                task.result()
+
+    def cancel_uploads(self) -> None:
+        """Their audits continue."""
+        cancel_tasks(self._tasks)
+
+    def _start_task(self, entry: _Entry, coroutine: Coroutine[Any, Any, None]) -> None:
+        entry.task = asyncio.create_task(coroutine)
+        self._tasks.append(entry.task)
+
+    async def _collect_upload(self, entry: _Entry) -> None:
+        link, shares, upload = entry.share[0].link, self._shares, None
+        if link in shares.active:
+            codec = shares.pool.capacity.choose_gradient_codec(link.timing, self.is_early)
+            upload = await shares.tasks.request_upload(entry.share, codec)
+        if upload is None:
+            return self._redo_upload(entry)
+        check = ShareCheck(self._auditors, self._inspection, upload)
+        self._apply_verdict(entry, await check.verify_upload(), check)
+
+    def _apply_verdict(self, entry: _Entry, verdict: Verdict, check: ShareCheck) -> None:
+        match verdict:
+            case Verdict.ACCEPT:
+                entry.accepted = check
+            case Verdict.REDO_UPLOAD:
+                self._redo_upload(entry)
+            case Verdict.REJECT:
+                # A worker that took over from a refuted one keeps the rest of its share.
+                self.rejected.update(
+                    [work for work in entry.share if work.is_tainted] or entry.share
+                )
+                self._entries.remove(entry)
+
+    def _redo_upload(self, entry: _Entry) -> None:
+        """Have peers supply the weight gradient, so that no other stage's uploads change."""
+        share, shares = entry.share, self._shares
+        self._entries.remove(entry)
+        shares.remove_link(share[0].link)
+        part_count = max(1, min(self._redo_worker_count, len(share), len(shares.active.links)))
+        self._redo_worker_count -= 1
+        for offset in range(part_count):
+            shares.reassign_work(part := share[offset::part_count])
+            self.start_upload(part)

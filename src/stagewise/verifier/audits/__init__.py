@@ -1,0 +1,1 @@
+"""Has secretly drawn peers repeat results, and counts their digests."""

@@ -1,0 +1,156 @@
+"""Asks peers for the digests of some results, until each claim on them has its verdict.
+
+Auditors are drawn after the claims are fixed, and every drawn one must answer or miss its deadline:
+colluders would otherwise answer first. Silence means another draw, and never a confirmation.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Sequence
+
+from stagewise.detection.votes import Vote
+from stagewise.protocol.trusted import Direction
+from stagewise.verifier.audits.auditors import Auditors
+from stagewise.verifier.audits.requests import ReviewRequest
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.work_items import Claim, UploadClaim, WorkItem
+
+
+def start_audit(
+    auditors: Auditors,
+    work_items: Sequence[WorkItem],
+    auditor_count: int,
+    upload: UploadClaim | None = None,
+    added_links: Sequence[WorkerLink] = (),
+) -> asyncio.Future[None]:
+    """Set `is_confirmed` of all results of `work_items`, which are the share of any `upload`.
+
+    Each needs at least `auditor_count` reviews, and earlier ones count. `added_links` review all
+    of them in any case. Cancelling the returned future does not end the audit.
+    """
+    task = asyncio.create_task(_Audit(auditors, work_items, auditor_count, upload).run(added_links))
+    auditors.audit_tasks.append(task)
+    return asyncio.shield(task)
+
+
+class _Audit:
+    def __init__(
+        self,
+        auditors: Auditors,
+        work_items: Sequence[WorkItem],
+        auditor_count: int,
+        upload: UploadClaim | None,
+    ) -> None:
+        self._auditors = auditors
+        self._auditor_count = auditor_count
+        self._upload = upload
+        self._open: dict[Claim, Sequence[WorkItem]] = {
+            result: [work] for work in work_items for result in work.results.values()
+        }
+        """The claims without a verdict, and the work that a review of each repeats."""
+        if upload is not None:
+            self._open[upload] = upload.share
+        for claim in self._open:
+            claim.is_audited |= auditor_count > 0
+        self._asked_ids: dict[Claim, set[int]] = defaultdict(set)
+        self._requests: list[ReviewRequest] = []
+        self._has_changed = asyncio.Event()
+
+    async def run(self, added_links: Sequence[WorkerLink]) -> None:
+        try:
+            for link in added_links:
+                self._request_reviews(link, list(self._open))
+            while self._open:
+                self._has_changed.clear()
+                if not self._advance_votes():
+                    await self._has_changed.wait()
+        finally:
+            for request in self._requests:
+                request.cancel()
+
+    def _advance_votes(self) -> bool:
+        """Request the missing reviews. Return whether a claim got its verdict instead."""
+        auditors, votes = self._auditors, dict[Claim, Vote]()
+        excluded_ids = auditors.collect_excluded_ids()
+        for claim in list(self._open):
+            if auditors.is_rejected(claim):
+                claim.is_confirmed = False
+                del self._open[claim]
+            elif claim.reviews.get(claim.worker_id, claim).digest != claim.digest:
+                auditors.refute_claim(claim, self._close_claim(claim), "its own repetition")
+                return True
+            else:
+                votes[claim] = auditors.create_vote(claim, self._auditor_count, excluded_ids)
+        # One dispute usually settles the others, and that of a hand-off costs the least.
+        if disputed := next((claim for claim, vote in votes.items() if vote.is_disputed), None):
+            auditors.record_dispute(disputed)
+            votes = {disputed: votes[disputed]}
+        # A quorum has an honest worker, so a dispute need not wait for all that were asked.
+        if not (disputed and votes[disputed].count_missing_digests() <= 0):
+            self._draw_auditors(votes)
+            if any(not item.pending_claims.isdisjoint(votes) for item in self._requests):
+                return False
+        for claim, vote in votes.items():
+            auditors.conclude_vote(claim, self._close_claim(claim), vote)
+        return True
+
+    def _draw_auditors(self, votes: dict[Claim, Vote]) -> None:
+        missing_counts = {claim: vote.count_missing_digests() for claim, vote in votes.items()}
+
+        def count_unrequested(claim: Claim) -> int:
+            return max(0, missing_counts[claim] - self._count_pending(claim))
+
+        def can_review(link: WorkerLink, claim: Claim) -> bool:
+            return link.worker_id not in self._collect_voter_ids(claim)
+
+        # The upload comes first, because its reviews include those of all hand-offs.
+        incomplete = [claim for claim in reversed(votes) if missing_counts[claim] > 0]
+        for claim in incomplete:
+            while links := self._draw_links(claim, votes[claim], count_unrequested(claim)):
+                for link in links:
+                    others = [] if claim is self._upload else filter(count_unrequested, incomplete)
+                    claims = [claim, *(item for item in others if can_review(link, item))]
+                    self._request_reviews(link, claims)
+
+    def _draw_links(self, claim: Claim, vote: Vote, count: int) -> list[WorkerLink]:
+        if not count:
+            return []
+        is_last_resort = not (self._count_pending(claim) or vote.decide_claim().is_decided)
+        links = self._auditors.draw_auditors(
+            count, len(self._open[claim]), self._collect_voter_ids(claim), is_last_resort
+        )
+        has_repeated = claim.worker_id in (*claim.reviews, *self._asked_ids[claim])
+        if links or has_repeated or not (is_last_resort and vote.is_disputed):
+            return links
+        return list(filter(None, [self._auditors.find_link(claim.worker_id)]))
+
+    def _request_reviews(self, link: WorkerLink, claims: list[Claim]) -> None:
+        upload = self._upload if self._upload in claims else None
+        work_items = list({work: None for claim in claims for work in self._open[claim]})
+        request = ReviewRequest(
+            self._auditors.tasks,
+            link,
+            upload.share if upload else work_items,
+            upload,
+            self._has_changed.set,
+        )
+        self._requests.append(request)
+        self._auditors.request_count += 1
+        for claim in request.pending_claims:
+            self._asked_ids[claim].add(link.worker_id)
+
+    def _count_pending(self, claim: Claim) -> int:
+        return sum(claim in request.pending_claims for request in self._requests)
+
+    def _collect_voter_ids(self, claim: Claim) -> set[int]:
+        """Return the workers that have sent a digest of the result, or were asked for one."""
+        return {claim.worker_id, *claim.reviews, *self._asked_ids[claim]}
+
+    def _close_claim(self, claim: Claim) -> str:
+        """Remove `claim` from the open ones, and return the name of its result."""
+        work = self._open.pop(claim)[0]
+        if claim is self._upload:
+            return "weight gradient"
+        if claim is not work.results[Direction.FORWARD]:
+            return "input gradient"
+        return "loss" if self._auditors.tasks.codecs.layout.is_last else "activation"

@@ -1,0 +1,142 @@
+"""Who may review the claims of one attempt, how many must, and what follows from their votes."""
+
+import asyncio
+from collections.abc import Container, Sequence
+
+from stagewise.detection.auditor_count import compute_auditor_count
+from stagewise.detection.votes import Vote
+from stagewise.protocol.status import REPAIR_ADVICE
+from stagewise.storage.blob_progress import cancel_tasks
+from stagewise.verifier.audits.draw import draw_links
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import Claim, Result
+
+NO_CLAIMANT_ID = -1
+"""Of a claim that only collects the digests of a quorum."""
+
+
+class Auditors:
+    """The state that the audits of one attempt share."""
+
+    def __init__(self, tasks: StageTasks) -> None:
+        self.tasks = tasks
+        self._pool = tasks.pool
+        self.quorum = tasks.pool.quorum
+        """Fixed for the attempt, because later members do not get its weights."""
+        self.audit_tasks: list[asyncio.Task[None]] = []
+        self.request_count = 0
+        self._outvoted_ids: set[int] = set()
+        """Their reviews no longer count, so that one dispute settles all of them."""
+        self._forger_ids: set[int] = set()
+        """The workers with a refuted hand-off. None of their claims is confirmed."""
+        self.problem: str | None = None
+        """Why a claim was not confirmed."""
+
+    def count_routine_auditors(self) -> int:
+        """Attackers can keep honest workers out of the draw, by failures or by slow links."""
+        candidate_count = max(0, len(self._list_tiers()[0]) - 1)
+        config = self._pool.config.verification
+        return compute_auditor_count(config, self.quorum.size, candidate_count)
+
+    def is_rejected(self, claim: Claim) -> bool:
+        """Return whether the claim needs no vote, because none could confirm it."""
+        worker_id = claim.worker_id
+        return worker_id in self._forger_ids or self._pool.detector.is_evicted(worker_id)
+
+    def is_outvoted(self, worker_id: int) -> bool:
+        return worker_id in self._outvoted_ids
+
+    def needs_quorum(self, claim: Claim) -> bool:
+        """Each worker thus has one try at auditors that all collude with it."""
+        pool, flag = self._pool, claim.flag
+        if flag and (flag.is_violation or flag.is_significant or isinstance(claim, Result)):
+            return True
+        has_strike = pool.detector.get_record(claim.worker_id).strike_attempts
+        return bool(has_strike or pool.dispute_counts[claim.worker_id])
+
+    def collect_excluded_ids(self) -> Container[int]:
+        """Return the workers whose reviews do not count."""
+        return self._outvoted_ids | self._pool.detector.collect_evicted_ids()
+
+    def create_vote(self, claim: Claim, auditor_count: int, excluded_ids: Container[int]) -> Vote:
+        digests = {
+            key: item.digest for key, item in claim.reviews.items() if key not in excluded_ids
+        }
+        if claim.worker_id != NO_CLAIMANT_ID:
+            digests[claim.worker_id] = claim.digest
+        if self.needs_quorum(claim):
+            auditor_count = max(auditor_count, self.quorum.size - 1)
+        context = self.quorum, self._pool.violators, claim.is_violation
+        return Vote(claim.worker_id, digests, auditor_count, *context)
+
+    def draw_auditors(
+        self, count: int, microbatch_count: int, asked_ids: Container[int], is_last_resort: bool
+    ) -> list[WorkerLink]:
+        """Draw up to `count` further workers. Slow ones and violators are the last resort."""
+        for tier in self._list_tiers()[: None if is_last_resort else 2]:
+            if links := [link for link in tier if link.worker_id not in asked_ids]:
+                size = 2 * microbatch_count * self.tasks.codecs.hand_off_size
+                cost = RequestCost(RequestKind.AUDIT, size, 0, microbatch_count)
+                return draw_links(self._pool, links, cost, count, self.tasks.host.random)
+        return []
+
+    def find_link(self, worker_id: int) -> WorkerLink | None:
+        return next((link for link in self._list_tiers()[-1] if link.worker_id == worker_id), None)
+
+    def record_dispute(self, claim: Claim) -> None:
+        self._pool.dispute_counts[claim.worker_id] += not claim.is_disputed
+        claim.is_disputed = True
+
+    def conclude_vote(self, claim: Claim, name: str, vote: Vote) -> None:
+        """Set the verdict of the claim on the result `name`, and give the strikes."""
+        claim.is_confirmed, outvoted_ids = vote.decide_claim()
+        for worker_id in sorted(outvoted_ids - {claim.worker_id}):
+            detail = f"its repetition of a peer's {name} differed from that of a quorum of workers"
+            origin = claim.reviews[worker_id].origin
+            self._pool.strikes.add_strike(worker_id, origin, "review", detail)
+            self._outvoted_ids.add(worker_id)
+        if claim.is_confirmed:
+            self._pool.dispute_counts[claim.worker_id] -= claim.is_disputed
+            claim.is_disputed = False
+        elif claim.worker_id in outvoted_ids:
+            self.refute_claim(claim, name, "that of a quorum of workers")
+        elif vote.is_disputed:
+            self.problem = (
+                f"workers disagree on the {name} of worker {claim.worker_id}, and no quorum "
+                f"decides it. {REPAIR_ADVICE}"
+            )
+        else:
+            self.problem = self.quorum.describe_shortage(len(vote.digests), "answered")
+
+    def refute_claim(self, claim: Claim, name: str, reference: str) -> None:
+        detail = f"its {name} differed from {reference}"
+        detail += f": {claim.flag.detail}" if claim.flag else ""
+        self._pool.strikes.add_strike(claim.worker_id, claim.origin, "audit", detail)
+        self._outvoted_ids.add(claim.worker_id)
+        if isinstance(claim, Result):
+            self._forger_ids.add(claim.worker_id)
+        claim.is_confirmed, self.problem = False, f"worker {claim.worker_id} sent a wrong {name}"
+
+    async def wait_for_audits(self) -> None:
+        """Cancelling this call cancels no audit."""
+        for task in self.audit_tasks:
+            if not task.done():
+                await asyncio.wait([task])
+            task.result()
+
+    def cancel_audits(self) -> None:
+        cancel_tasks(self.audit_tasks)
+
+    def _list_tiers(self) -> Sequence[list[WorkerLink]]:
+        """Return the candidates of the draw, from the preferred ones to all that can answer."""
+        pool = self._pool
+        live = pool.list_live_links(self.tasks.replica_hash)
+        prompt = pool.select_prompt_links(live)
+        tiers = [pool.selector.select_reliable_links(prompt), prompt, live]
+        tiers = [[link for link in tier if link.worker_id not in pool.violators] for tier in tiers]
+        outvoted_ids = self._outvoted_ids
+        return [
+            [item for item in tier if item.worker_id not in outvoted_ids] for tier in (*tiers, live)
+        ]

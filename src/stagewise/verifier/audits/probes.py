@@ -1,0 +1,182 @@
+"""Tests the workers without admitted work on one random microbatch. No step waits for a probe.
+
+A quorum computes the probe's digests when it is created. Its verdict therefore needs no old weights
+on any peer, however late or far behind the tested worker is.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Container
+from typing import NamedTuple
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.worker_states import Origin, Outcome, State, can_give_strike
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.trusted import Direction
+from stagewise.protocol.worker import UploadFormat
+from stagewise.transport.host import Host
+from stagewise.verifier.audits.audit import start_audit
+from stagewise.verifier.audits.auditors import NO_CLAIMANT_ID, Auditors
+from stagewise.verifier.audits.random_operands import draw_operands
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import Result, UploadClaim, WorkItem
+
+PROBE_INTERVAL_ATTEMPTS = 8
+"""For a worker that is neither unverified nor on probation."""
+MAX_PROBE_COUNT = 32
+"""The stored ones, for workers that lag behind the weights."""
+
+
+class _Attempt(NamedTuple):
+    id: AttemptId
+    oldest_number: int
+    replica_hash: str
+    selected_links: Container[WorkerLink]
+
+
+class _Probe(NamedTuple):
+    attempt: _Attempt
+    upload: UploadClaim
+    """With its share, it has the operands and the quorum's reviews."""
+    collection: asyncio.Task[None]
+
+
+class Probes:
+    """The probes of one stage. They may outlast their attempts."""
+
+    def __init__(self, host: Host, codecs: StageCodecs, pool: WorkerPool) -> None:
+        self._host = host
+        self._codecs = codecs
+        self._pool = pool
+        self._attempt: _Attempt | None = None
+        self._probes = deque[_Probe](maxlen=MAX_PROBE_COUNT)
+        """Newest first."""
+        self._last_attempt_numbers: dict[int, int] = {}
+        """By worker ID, that of its last probe."""
+        self._running_links: set[WorkerLink] = set()
+        self._has_changed = asyncio.Event()
+
+    def begin_attempt(self, tasks: StageTasks) -> None:
+        links = list(self._pool.selection.links.values())
+        self._attempt = _Attempt(
+            tasks.attempt, tasks.oldest_attempt_number, tasks.replica_hash, links
+        )
+        self.start_due_probes()
+
+    def start_due_probes(self) -> None:
+        self._has_changed.set()
+
+    def needs_current_weights(self, link: WorkerLink) -> bool:
+        """Return whether deltas would only delay the next verdict on a lagging worker."""
+        pool, attempt = self._pool, self._attempt
+        return (
+            attempt is not None
+            and pool.detector.get_state(link.worker_id) is State.UNVERIFIED
+            and pool.detector.count_strikes(link.worker_id) > 0
+            and self._find_probe(link) is not None
+            # Otherwise no attempt opens before the worker has caught up.
+            and len(pool.selection.links) > 0
+            and len(pool.list_live_links(attempt.replica_hash)) > pool.quorum.required_count
+        )
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        async with asyncio.TaskGroup() as group:
+            while await self._has_changed.wait():
+                self._has_changed.clear()
+                if (attempt := self._attempt) is None:
+                    continue
+                due = [link for link in self._pool.links.values() if self._is_due(link, attempt)]
+                if due and self._needs_new_probe(due, attempt):
+                    await self._create_probe(attempt, due[0], group)
+                    self._has_changed.set()
+                    continue
+                for link in due:
+                    if (probe := self._find_probe(link)) is not None:
+                        self._last_attempt_numbers[link.worker_id] = attempt.id.number
+                        self._running_links.add(link)
+                        group.create_task(self._test_worker(link, probe, attempt))
+
+    def _is_due(self, link: WorkerLink, attempt: _Attempt) -> bool:
+        detector, number = self._pool.detector, attempt.id.number
+        last_number = self._last_attempt_numbers.get(link.worker_id, -1)
+        if link in self._running_links or link in attempt.selected_links or number == last_number:
+            return False
+        if link.is_draining or link.is_overdue or not (link.is_measured and link.replica_hashes):
+            return False
+        match detector.get_state(link.worker_id):
+            case State.UNVERIFIED | State.PROBATION:
+                origin = Origin(attempt.id, link.known_strike_count)
+                return can_give_strike(detector.get_record(link.worker_id), origin)
+            case State.ACTIVE | State.BACKOFF:
+                period_start = number - number % PROBE_INTERVAL_ATTEMPTS
+                is_idle = not self._pool.is_active(link)
+                return is_idle and max(last_number, link.last_admitted_attempt) < period_start
+        return False
+
+    def _needs_new_probe(self, due: list[WorkerLink], attempt: _Attempt) -> bool:
+        if not self._probes:
+            return True
+        newest_id = self._probes[0].attempt.id
+        if any(attempt.replica_hash in link.replica_hashes for link in due):
+            return attempt.id != newest_id
+        return attempt.id.number >= newest_id.number + PROBE_INTERVAL_ATTEMPTS
+
+    def _find_probe(self, link: WorkerLink) -> _Probe | None:
+        usable = (item for item in self._probes if item.attempt.replica_hash in link.replica_hashes)
+        return next(usable, None)
+
+    def _create_tasks(self, attempt: _Attempt, replica_hash: str, is_probe: bool) -> StageTasks:
+        context = self._codecs, self._pool, is_probe
+        return StageTasks(self._host, attempt.id, attempt.oldest_number, replica_hash, *context)
+
+    async def _create_probe(
+        self, attempt: _Attempt, link: WorkerLink, group: asyncio.TaskGroup
+    ) -> None:
+        generator, sizes = self._host.random, self._pool.upload_sizes
+        tasks = self._create_tasks(attempt, attempt.replica_hash, is_probe=False)
+        stage_input, labels, output_gradient = await tasks.hand_off_host.run_blocking(
+            draw_operands, self._codecs, generator.getrandbits(63)
+        )
+        microbatch = generator.randrange(self._pool.config.training.microbatch_count)
+        work = WorkItem(microbatch, stage_input, labels, link, output_gradient)
+        fields = NO_CLAIMANT_ID, b"", Origin(attempt.id, 0)
+        work.results = {direction: Result(*fields) for direction in Direction}
+        upload_format = UploadFormat(min(sizes, key=sizes.__getitem__), generator.getrandbits(31))
+        upload = UploadClaim(*fields, [work], upload_format)
+        collection = group.create_task(_audit_work(tasks, work, upload, self._pool.quorum.size))
+        self._probes.appendleft(_Probe(attempt, upload, collection))
+
+    async def _test_worker(self, link: WorkerLink, probe: _Probe, attempt: _Attempt) -> None:
+        detector, replica_hash = self._pool.detector, probe.attempt.replica_hash
+        record, [reference] = detector.get_record(link.worker_id), probe.upload.share
+        tasks, work = self._create_tasks(attempt, replica_hash, True), reference.copy_operands(link)
+        has_output, has_gradient, upload = await asyncio.gather(
+            tasks.request_forward([work]),
+            tasks.request_backward([work]),
+            tasks.request_upload_claim([work], probe.upload.upload_format),
+        )
+        if has_output:
+            await asyncio.shield(probe.collection)
+            for direction, result in work.results.items():
+                result.reviews = dict(reference.results[direction].reviews)
+            if upload := upload if has_gradient else None:
+                upload.reviews = dict(probe.upload.reviews)
+            await _audit_work(self._create_tasks(attempt, replica_hash, False), work, upload, 1)
+            # Without a verdict, the worker passes too: its admitted work then decides.
+            if upload and detector.get_record(link.worker_id) == record:
+                detector.apply_event(link.worker_id, Outcome.PASS)
+        self._running_links.remove(link)
+        self._has_changed.set()
+
+
+async def _audit_work(
+    tasks: StageTasks, work: WorkItem, upload: UploadClaim | None, auditor_count: int
+) -> None:
+    auditors = Auditors(tasks)
+    try:
+        await start_audit(auditors, [work], auditor_count, upload)
+    finally:
+        auditors.cancel_audits()

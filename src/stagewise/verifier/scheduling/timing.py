@@ -1,0 +1,225 @@
+"""Measures how long one worker's requests take, and predicts the duration of the next.
+
+A request takes the time of its transfers, plus an *overhead*: the round trip and the computation.
+The stage's typical overhead comes from all its workers. What a worker regularly needs beyond that
+is its *slowness*, which the scheduler plans with. What it needs beyond the plan is *delay*.
+"""
+
+import asyncio
+import enum
+import math
+import statistics
+from collections import deque
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
+from stagewise.transport.connection import Connection
+
+# Links above this rate count as equal: the estimate is noise there, and the link is no bottleneck.
+MAX_BYTES_PER_SECOND = 125e6
+MIN_BYTES_PER_SECOND = 100.0
+# Shorter latencies count as equal: they are scheduling noise.
+MIN_LATENCY_SECONDS = 0.005
+# Shorter bulk requests gain nothing in the queue model, and cost the verifier processor time.
+MIN_SLICE_SECONDS = 0.04
+DEADLINE_RATIO = 1.5
+"""A request may take this multiple of its predicted duration."""
+PEAK_DECAY = 0.8
+SLOWNESS_SAMPLE_COUNT = 5
+SLOWNESS_DECAY = 0.99
+"""In each attempt, because a slow worker gets few requests that could show its recovery."""
+# Under overlapped steps, nearly every request waits behind another.
+LATENCY_SAMPLE_COUNT, UNQUEUED_FRACTION = 128, 1 / 32
+DOWNLINK_SAMPLE_COUNT = 3
+
+
+class RequestKind(enum.IntEnum):
+    """Requests of one kind have similar overheads on similar workers."""
+
+    WEIGHTS = enum.auto()
+    TRANSFER = enum.auto()
+    FORWARD = enum.auto()
+    BACKWARD = enum.auto()
+    UPLOAD = enum.auto()
+    REPETITION = enum.auto()
+    """`TakeOver` and `AddGradient`."""
+    AUDIT = enum.auto()
+    UPLOAD_AUDIT = enum.auto()
+
+
+HAND_OFF_KINDS = (RequestKind.FORWARD, RequestKind.BACKWARD)
+SHARE_KINDS = (*HAND_OFF_KINDS, RequestKind.UPLOAD)
+
+
+class RequestCost(NamedTuple):
+    """What a request uses of the worker's link and device."""
+
+    kind: RequestKind
+    request_size: int = 0
+    reply_size: int = 0
+    microbatch_count: int = 1
+
+
+class Peak(NamedTuple):
+    """The longest recent overhead of one kind of request."""
+
+    seconds: float
+    microbatch_count: int
+
+
+class Speed(NamedTuple):
+    """The estimates for one worker at one time. Rates are in bytes per second."""
+
+    uplink: float
+    downlink: float
+    slowness: Mapping[RequestKind, float]
+    """In seconds for one microbatch."""
+
+    def compute_transfer_seconds(self, cost: RequestCost) -> float:
+        return cost.request_size / self.downlink + cost.reply_size / self.uplink
+
+    def predict_seconds(self, cost: RequestCost) -> float:
+        """Return the duration without the typical overhead, which is the same for all workers."""
+        slowness_seconds = self.slowness.get(cost.kind, 0.0) * cost.microbatch_count
+        return self.compute_transfer_seconds(cost) + slowness_seconds
+
+    def sum_slowness(self, kinds: Collection[RequestKind]) -> float:
+        return sum(self.slowness.get(kind, 0.0) for kind in kinds)
+
+
+class TypicalOverheads:
+    """The median of the peaks of a stage's workers, which a hostile third cannot set."""
+
+    def __init__(self, base_seconds: float, max_pass_seconds: float) -> None:
+        """The arguments bound the overhead of a kind of request that has no sample yet."""
+        self._base_seconds = base_seconds
+        self.max_pass_seconds = max_pass_seconds
+        self._peaks: dict[RequestKind, Peak] = {}
+
+    def update_peaks(self, timings: Collection["LinkTiming"]) -> None:
+        for kind in RequestKind:
+            if peaks := sorted(item.peaks[kind] for item in timings if kind in item.peaks):
+                self._peaks[kind] = peaks[(len(peaks) - 1) // 2]
+
+    def predict_seconds(self, cost: RequestCost) -> float:
+        if (peak := self._peaks.get(cost.kind)) is None:
+            return self._base_seconds + cost.microbatch_count * self.max_pass_seconds
+        return peak.seconds * max(1, cost.microbatch_count / peak.microbatch_count)
+
+
+class LinkTiming:
+    """The measurements of one connection."""
+
+    def __init__(self, connection: Connection, typical: TypicalOverheads) -> None:
+        self._connection = connection
+        self._typical = typical
+        self.downlink = MAX_BYTES_PER_SECOND
+        """The rate at which the worker downloads and applies weights, in bytes per second."""
+        self.round_trip_seconds = 0.0
+        self.peaks: dict[RequestKind, Peak] = {}
+        self.planned_speed: Speed | None = None
+        """By which its work was sized. Later measurements cannot extend its deadlines."""
+        self.delay_seconds = 0.0
+        """The sum of the delays for which an attempt has waited. `Deadlines` drains it."""
+        self._sampled_kinds: set[RequestKind] = set()
+        self._slowness_samples: dict[RequestKind, list[float]] = {}
+        self._slowness: dict[RequestKind, float] = {}
+        """Replaced at each change, because every `Speed` shares it."""
+        self._hand_off_seconds_sum = self._hand_off_count = 0.0
+        """Both decay with each attempt, not each reply, so that they cover both passes."""
+        self._latencies = deque[float](maxlen=LATENCY_SAMPLE_COUNT)
+        """The times from request to reply for one hand-off, without the reply's transfer."""
+        self._peak_download_rate = 0.0
+        """Unlike `downlink`, it is never optimistic, even if all downloads were short."""
+        self._downlinks = deque[float](maxlen=DOWNLINK_SAMPLE_COUNT)
+
+    @property
+    def uplink(self) -> float:
+        """The estimated uplink in bytes per second."""
+        estimate = self._connection.receive_bytes_per_second or MAX_BYTES_PER_SECOND
+        return min(max(estimate, MIN_BYTES_PER_SECOND), MAX_BYTES_PER_SECOND)
+
+    @property
+    def speed(self) -> Speed:
+        return Speed(self.uplink, self.downlink, self._slowness)
+
+    @property
+    def latency_seconds(self) -> float:
+        """The round trip, download and computation of one microbatch, without queueing."""
+        samples = sorted(self._latencies) or [0.0]
+        return max(samples[int(len(samples) * UNQUEUED_FRACTION)], MIN_LATENCY_SECONDS)
+
+    @property
+    def hand_off_seconds(self) -> float:
+        """The mean time by which one hand-off has recently delayed the next, or 0 if unknown."""
+        return self._hand_off_seconds_sum / max(self._hand_off_count, 1)
+
+    def compute_slice_size(self, rate: float) -> int:
+        """Return the bytes of a bulk request that takes one round trip at `rate` bytes a second."""
+        return max(MIN_TIMED_FRAME_BYTES, int(rate * max(MIN_SLICE_SECONDS, self.latency_seconds)))
+
+    def compute_allowed_seconds(self, cost: RequestCost) -> float:
+        """Return how long a request may be the worker's oldest before it causes a delay."""
+        uplink, downlink, slowness = self.planned_speed or self.speed
+        # An estimate that no download has confirmed can be far too high.
+        speed = Speed(uplink, min(downlink, self._peak_download_rate or math.inf), slowness)
+        return DEADLINE_RATIO * (speed.predict_seconds(cost) + self._typical.predict_seconds(cost))
+
+    def inherit_history(self, previous: "LinkTiming") -> None:
+        """A reconnection must not reset what the worker has cost."""
+        self.delay_seconds = previous.delay_seconds
+        self._slowness_samples, self._slowness = previous._slowness_samples, previous._slowness
+
+    def decay_samples(self) -> None:
+        """Call it once for each attempt. A rare kind of request keeps its peak."""
+        for kind in self._sampled_kinds:
+            seconds, microbatch_count = self.peaks[kind]
+            self.peaks[kind] = Peak(PEAK_DECAY * seconds, microbatch_count)
+        self._sampled_kinds.clear()
+        self._hand_off_seconds_sum *= PEAK_DECAY
+        self._hand_off_count *= PEAK_DECAY
+        self._slowness = {kind: SLOWNESS_DECAY * item for kind, item in self._slowness.items()}
+
+    def record_download(self, size: int, start_time: float, was_queued: bool = False) -> None:
+        """Record bytes that were sent without a pause, behind other requests if `was_queued`."""
+        seconds = asyncio.get_running_loop().time() - start_time
+        rate = size / max(seconds, size / MAX_BYTES_PER_SECOND)
+        # The time of a short or queued download is mostly latency, so it gives only a lower bound.
+        if seconds <= MIN_SLICE_SECONDS + self.round_trip_seconds:
+            self._downlinks.append(max(rate, self.downlink))
+        elif not was_queued or rate > max(self._downlinks, default=0.0):
+            self._downlinks.append(rate)
+        self.downlink = max(MIN_BYTES_PER_SECOND, *self._downlinks)
+        # A long round trip keeps `downlink` high, so it must not also excuse slow transfers.
+        net_rate = size / max(seconds - self.round_trip_seconds, MIN_SLICE_SECONDS)
+        self._peak_download_rate = max(self._peak_download_rate, rate, net_rate)
+
+    def record_reply(
+        self, cost: RequestCost, service_seconds: float, total_seconds: float, payload_size: int
+    ) -> None:
+        """The request was the oldest for `service_seconds`, and sent `total_seconds` ago."""
+        kind, count = cost.kind, cost.microbatch_count
+        self.round_trip_seconds = min(self.round_trip_seconds, total_seconds)
+        overhead = max(0.0, service_seconds - self.speed.compute_transfer_seconds(cost))
+        peak = Peak(overhead, count)
+        self.peaks[kind] = max(self.peaks.get(kind, peak), peak)
+        self._sampled_kinds.add(kind)
+        self._record_slowness(
+            kind, max(0.0, overhead - self._typical.predict_seconds(cost)) / count
+        )
+        if kind not in HAND_OFF_KINDS:
+            return
+        if (latency := total_seconds - payload_size / self.uplink) > 0:
+            self._latencies.append(latency / count)  # Otherwise the uplink's estimate is too low.
+        # The round trip of a request that found no queue delays no other request.
+        max_seconds = total_seconds - self.latency_seconds
+        self._hand_off_seconds_sum += max(0.0, min(service_seconds, max_seconds))
+        self._hand_off_count += count
+
+    def _record_slowness(self, kind: RequestKind, seconds: float) -> None:
+        """The median ignores a pause of the worker's process."""
+        samples = [*self._slowness_samples.get(kind, [0.0]), seconds][-SLOWNESS_SAMPLE_COUNT:]
+        self._slowness_samples[kind] = samples
+        if (median := statistics.median_low(samples)) != self._slowness.get(kind, 0.0):
+            self._slowness = self._slowness | {kind: median}

@@ -1,0 +1,325 @@
+"""The tasks that a verifier gives a worker. Each reply becomes a claim."""
+
+import asyncio
+import mmap
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
+
+from stagewise.codecs.errors import CodecError
+from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.worker_states import Origin
+from stagewise.numerics.buffers import REUSE_MIN_BYTES, allocate_bytes
+from stagewise.protocol.base import Done, Message
+from stagewise.protocol.parts import Buffer
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.trusted import Direction
+from stagewise.protocol.worker import (
+    DIGEST_SIZE,
+    EMPTY_DIGEST,
+    MAX_TASK_SIZE,
+    AddGradient,
+    Backward,
+    FetchUpload,
+    Forward,
+    ResultFormat,
+    TakeOver,
+    Tensors,
+    Upload,
+    UploadFormat,
+    WeightGradient,
+    compute_digest,
+)
+from stagewise.transport.connection import Reply
+from stagewise.transport.host import Host
+from stagewise.transport.inline import select_compute_host
+from stagewise.verifier.scheduling.link import Queue, WorkerLink
+from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.verifier.work_items import (
+    NOT_FINITE_FLAG,
+    Result,
+    UploadClaim,
+    WorkItem,
+    collect_operands,
+    group_by_worker,
+)
+
+# Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
+MAX_TASK_TRANSFER_SECONDS = 0.005
+# Larger tasks also take longer to fill the pipeline, which the other steps in flight hide.
+TASK_SIZE_PER_DEPTH = 8
+# A bulk request with more tokens computes no faster, and delays the worker's hand-offs for longer.
+MAX_BULK_TOKEN_COUNT = 512
+# The approximate cost of decoding and inspecting one value of a hand-off or an upload.
+MULTIPLICATIONS_PER_VALUE = 256
+# On a faster uplink, compressing a result takes longer than sending the bytes that it saves.
+MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = 20e6
+
+TensorRequest = Callable[[list[WorkItem]], Awaitable[bool]]
+
+
+class StageTasks:
+    """Sends tasks on the weights of one attempt.
+
+    The `request_` methods take work items of one worker, and send before they first suspend.
+    """
+
+    def __init__(
+        self,
+        host: Host,
+        attempt: AttemptId,
+        oldest_attempt_number: int,
+        replica_hash: str,
+        codecs: StageCodecs,
+        pool: WorkerPool,
+        is_probe: bool = False,
+    ) -> None:
+        """No step waits for the tasks of a probe, so they have no deadline."""
+        self.host = host
+        self.attempt = attempt
+        self.oldest_attempt_number = oldest_attempt_number
+        self.replica_hash = replica_hash
+        self.codecs = codecs
+        self.pool = pool
+        self._is_probe = is_probe
+        self._summed: dict[WorkerLink, list[int]] = defaultdict(list)
+        """The microbatches of each worker's backward passes since its last upload, in order."""
+        self._trained: dict[int, set[int]] = defaultdict(set)
+        """By worker ID, the microbatches whose weight gradient it has had the operands for."""
+        self._compressed_size = self._decompressed_size = 0
+        element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
+        self.hand_off_host = select_compute_host(host, MULTIPLICATIONS_PER_VALUE * element_count)
+
+    def get_origin(self, link: WorkerLink) -> Origin:
+        """Return the origin of the results that are requested next."""
+        return Origin(self.attempt, link.known_strike_count)
+
+    def get_compression_ratio(self) -> float:
+        """Return the relative size of the compressed results so far, or 1 if there were none."""
+        return self._compressed_size / self._decompressed_size if self._decompressed_size else 1.0
+
+    def has_excluded_work(self, share: Sequence[WorkItem]) -> bool:
+        """Return whether the worker can add the gradient of a microbatch that `share` lacks."""
+        microbatches = {work.microbatch for work in share}
+        return not self._trained[share[0].link.worker_id] <= microbatches
+
+    def count_transferable(self, link: WorkerLink) -> int:
+        """Return how many hand-offs one message on `link` can carry without delaying others."""
+        count = int(MAX_TASK_TRANSFER_SECONDS * link.timing.uplink / self.codecs.hand_off_size)
+        return max(1, min(MAX_TASK_SIZE, count))
+
+    def count_bulk_microbatches(self, link: WorkerLink) -> int:
+        """Return how many microbatches one `Audit` or `AddGradient` on `link` has."""
+        slice_size = link.timing.compute_slice_size(link.timing.downlink)
+        token_limit = MAX_BULK_TOKEN_COUNT // self.codecs.layout.model.sequence_length
+        return max(
+            1, min(slice_size // (2 * self.codecs.hand_off_size), token_limit, MAX_TASK_SIZE)
+        )
+
+    def split_into_batches(self, work_items: Sequence[WorkItem]) -> list[list[WorkItem]]:
+        """Split `work_items` into the batches of `request_forward` and `request_backward`."""
+        batches, max_size = [], TASK_SIZE_PER_DEPTH * self.pool.capacity.depth
+        for group in group_by_worker(work_items):
+            size = min(self.count_transferable(group[0].link), max_size)
+            batches += [group[start : start + size] for start in range(0, len(group), size)]
+        return batches
+
+    def send_task(
+        self,
+        link: WorkerLink,
+        message: Message,
+        reply_type: type[Reply],
+        cost: RequestCost,
+        queue: Queue | None = None,
+    ) -> asyncio.Future[Reply | None]:
+        link.last_task_attempt = max(link.last_task_attempt, self.attempt.number)
+        queue = Queue.AUDITS if self._is_probe else queue
+        return link.send_request(
+            message, reply_type, cost, queue, self.replica_hash, has_deadline=not self._is_probe
+        )
+
+    async def request_forward(self, work_items: Sequence[WorkItem]) -> bool:
+        """Return whether the worker delivered. Each work item then has its result."""
+        request = Forward(
+            self.attempt,
+            self.replica_hash,
+            [work.microbatch for work in work_items],
+            [work.input for work in work_items],
+            [work.labels for work in work_items],
+            self._select_result_format(work_items[0].link),
+            self.oldest_attempt_number,
+        )
+        if self.codecs.layout.is_last:
+            self._record_operands([work for work in work_items if not work.is_held_out])
+        return await self._request_results(work_items, Direction.FORWARD, request)
+
+    async def request_backward(self, work_items: Sequence[WorkItem]) -> bool:
+        """Like `request_forward`, for work items whose forward pass this worker runs first."""
+        request = Backward(
+            self.attempt,
+            [work.microbatch for work in work_items],
+            [work.output_gradient for work in work_items],
+            self._select_result_format(work_items[0].link),
+        )
+        self._summed[work_items[0].link] += request.microbatches
+        self._record_operands(work_items)
+        return await self._request_results(work_items, Direction.BACKWARD, request)
+
+    def request_takeover(self, work_items: Sequence[WorkItem]) -> None:
+        """Prepare a new worker for the next task of `work_items`. If this fails, so does that."""
+        link = work_items[0].link
+        size = self.count_bulk_microbatches(link)
+        for start in range(0, len(work_items), size):
+            part = work_items[start : start + size]
+            microbatches, operands = [work.microbatch for work in part], collect_operands(part)
+            request = TakeOver(
+                self.attempt, self.replica_hash, microbatches, operands, self.oldest_attempt_number
+            )
+            cost = RequestCost(RequestKind.REPETITION, request.get_payload_size(), 0, len(part))
+            self.send_task(link, request, Done, cost)
+            if operands.output_gradients is not None:
+                self._summed[link] += microbatches
+                self._record_operands(part)
+
+    async def request_upload(self, share: Sequence[WorkItem], codec: str) -> UploadClaim | None:
+        """Return the claim on an upload with a new seed, or None if the worker makes none."""
+        return await self.request_upload_claim(
+            share, UploadFormat(codec, self.host.random.getrandbits(31))
+        )
+
+    async def request_upload_claim(
+        self, share: Sequence[WorkItem], upload_format: UploadFormat
+    ) -> UploadClaim | None:
+        link = share[0].link
+        origin, share = self.get_origin(link), self._prepare_sum(share)
+        stride = 0 if self._is_probe else link.timing.compute_slice_size(link.timing.uplink)
+        size = min(stride, self.codecs.get_gradient_codec(upload_format.codec).payload_size)
+        request = Upload(self.attempt, [work.microbatch for work in share], upload_format, size)
+        cost = RequestCost(RequestKind.UPLOAD, reply_size=size)
+        if not (
+            reply := await self.send_task(link, request, WeightGradient, cost, Queue.GRADIENTS)
+        ):
+            return None
+        is_finite = reply.digest != EMPTY_DIGEST
+        payloads, expected = [reply.digest, reply.payload], [DIGEST_SIZE, size * is_finite]
+        if not self.check_sizes(link, origin, payloads, expected):
+            return None
+        claim = UploadClaim(link.worker_id, reply.digest, origin, share, upload_format)
+        claim.payload, claim.flag = reply.payload, None if is_finite else NOT_FINITE_FLAG
+        return claim
+
+    async def fetch_upload(self, link: WorkerLink, claim: UploadClaim) -> bool:
+        """Complete `claim.payload`. Return whether it has arrived, and has the claimed digest."""
+        size = self.codecs.get_gradient_codec(claim.upload_format.codec).payload_size
+        stride, seed = len(claim.payload), claim.upload_format.seed
+        payload = (array := allocate_bytes(size)).data
+        if size >= REUSE_MIN_BYTES:  # Page faults would otherwise stall the event loop.
+            await self.host.run_blocking(array[:: mmap.PAGESIZE].fill, 0)
+        payload[:stride] = claim.payload
+        fetches = {
+            offset: self.send_task(
+                link,
+                FetchUpload(self.attempt, seed, offset, stride),
+                WeightGradient,
+                RequestCost(RequestKind.TRANSFER, reply_size=min(stride, size - offset)),
+                Queue.UPLOADS,
+            )
+            for offset in range(stride, size, stride)
+        }
+        try:
+            # Each part is checked and released on arrival, so that parts cannot accumulate.
+            for offset in list(fetches):
+                reply, part = await fetches.pop(offset), payload[offset : offset + stride]
+                if not (
+                    reply and self.check_sizes(link, claim.origin, [reply.payload], [len(part)])
+                ):
+                    return False
+                part[:] = reply.payload
+        finally:
+            for fetch in fetches.values():
+                fetch.cancel()
+        if await self.host.run_blocking(compute_digest, payload) != claim.digest:
+            detail = "its upload did not have the digest that it had sent"
+            self.pool.strikes.add_strike(link.worker_id, claim.origin, "malformed", detail)
+            return False
+        claim.payload = payload
+        return True
+
+    def check_sizes(
+        self, link: WorkerLink, origin: Origin, payloads: Sequence[Buffer], expected: list[int]
+    ) -> bool:
+        """Return whether the sizes are as expected. Otherwise the reply is malformed."""
+        if (sizes := list(map(len, payloads))) != expected:
+            detail = f"the payload sizes were {sizes[:8]}, and {expected[:8]} were expected"
+            self._reject_malformed_reply(link, origin, detail)
+        return sizes == expected
+
+    def _prepare_sum(self, share: Sequence[WorkItem]) -> list[WorkItem]:
+        """Return `share` in the order of its sum: if possible, that of the backward passes."""
+        link, by_microbatch = share[0].link, {work.microbatch: work for work in share}
+        if sorted(summed := self._summed.pop(link, [])) == sorted(by_microbatch):
+            return [by_microbatch[microbatch] for microbatch in summed]
+        microbatches, size = list(by_microbatch), self.count_bulk_microbatches(link)
+        for start in range(0, len(microbatches), size):
+            request = AddGradient(self.attempt, microbatches[start : start + size], not start)
+            cost = RequestCost(RequestKind.REPETITION, microbatch_count=len(request.microbatches))
+            self.send_task(link, request, Done, cost, Queue.GRADIENTS)
+        return list(share)
+
+    def _record_operands(self, work_items: Sequence[WorkItem]) -> None:
+        for work in work_items:
+            self._trained[work.link.worker_id].add(work.microbatch)
+
+    def _select_result_format(self, link: WorkerLink) -> ResultFormat:
+        """On a slow uplink, the payloads of a probe would delay its verdict by many attempts."""
+        uplink, size = link.timing.uplink, 2 * self.codecs.hand_off_size
+        if self._is_probe and size > uplink * self.pool.selector.compute_free_seconds():
+            return ResultFormat.DIGEST
+        if uplink < MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND and self.codecs.residual is not None:
+            return ResultFormat.RESIDUAL
+        return ResultFormat.PAYLOAD
+
+    async def _request_results(
+        self, work_items: Sequence[WorkItem], direction: Direction, request: Forward | Backward
+    ) -> bool:
+        link, count, codecs = work_items[0].link, len(work_items), self.codecs
+        origin, has_digests = self.get_origin(link), request.result_format is ResultFormat.DIGEST
+        kind, size = RequestKind.BACKWARD, codecs.input_gradient_size
+        if direction is Direction.FORWARD:
+            kind, size = RequestKind.FORWARD, codecs.output_size
+        reply_size = count * (DIGEST_SIZE if has_digests else size)
+        cost = RequestCost(kind, request.get_payload_size(), reply_size, count)
+        if (reply := await self.send_task(link, request, Tensors, cost)) is None:
+            return False
+        try:
+            payloads, digests = await self.hand_off_host.run_blocking(
+                self._decode_results, request, reply.payloads
+            )
+        except CodecError as error:
+            self._reject_malformed_reply(link, origin, str(error))
+            return False
+        expected = [DIGEST_SIZE if has_digests else size * bool(item) for item in payloads[:count]]
+        if not self.check_sizes(
+            link, origin, payloads, expected + [size] * (count - len(expected))
+        ):
+            return False
+        if request.result_format is ResultFormat.RESIDUAL:
+            self._compressed_size += reply.get_payload_size()
+            self._decompressed_size += sum(map(len, payloads))
+        for work, payload, digest in zip(work_items, payloads, digests, strict=True):
+            work.results[direction] = Result(link.worker_id, digest, origin, payload)
+        return True
+
+    def _decode_results(
+        self, request: Forward | Backward, payloads: list[bytes]
+    ) -> tuple[list[bytes], list[bytes]]:
+        """Return the payloads without their residual code, and the digests of the results."""
+        if request.result_format is ResultFormat.DIGEST:
+            return payloads, payloads
+        if request.result_format is ResultFormat.RESIDUAL and self.codecs.residual is not None:
+            payloads = self.codecs.residual.decompress(payloads, request.get_hand_offs())
+        return payloads, list(map(compute_digest, payloads))
+
+    def _reject_malformed_reply(self, link: WorkerLink, origin: Origin, detail: str) -> None:
+        self.pool.strikes.add_strike(link.worker_id, origin, "malformed", detail)
+        link.connection.close(f"malformed reply: {detail}")

@@ -1,0 +1,139 @@
+"""What a verifier keeps about each microbatch and each upload of an attempt."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from stagewise.detection.hand_offs.observation import Flag, Observation
+from stagewise.detection.worker_states import Origin
+from stagewise.protocol.records import Hop
+from stagewise.protocol.trusted import Direction
+from stagewise.protocol.worker import Operands, UploadFormat, compute_digest
+from stagewise.verifier.scheduling.link import WorkerLink
+
+HOP_DIGEST_SIZE = 8
+NOT_FINITE_FLAG = Flag(True, "it is not finite, or too large")
+
+
+class Review(NamedTuple):
+    """An auditor's digest of one result."""
+
+    digest: bytes
+    origin: Origin
+
+
+@dataclass(eq=False, slots=True)
+class Claim:
+    """A worker's statement that one result has `digest`."""
+
+    worker_id: int
+    digest: bytes
+    origin: Origin
+    flag: Flag | None = field(default=None, kw_only=True)
+    reviews: dict[int, Review] = field(default_factory=dict, kw_only=True)
+    """By worker ID. The claimant's own repetition can only refute the claim."""
+    is_audited: bool = field(default=False, kw_only=True)
+    """Whether an audit that needs reviews has begun."""
+    is_disputed: bool = field(default=False, kw_only=True)
+    """Whether it counts in `WorkerPool.dispute_counts`."""
+    is_confirmed: bool | None = field(default=None, kw_only=True)
+    """The verdict of its last audit."""
+
+    @property
+    def is_violation(self) -> bool:
+        return self.flag is not None and self.flag.is_violation
+
+
+@dataclass(eq=False, slots=True)
+class Result(Claim):
+    """An output or an input gradient."""
+
+    payload: bytes = b""
+    observation: Observation | None = None
+
+
+@dataclass(eq=False, slots=True)
+class UploadClaim(Claim):
+    """The encoded sum of the weight gradients of `share`, in that order."""
+
+    share: list["WorkItem"]
+    upload_format: UploadFormat
+    payload: memoryview = field(default_factory=lambda: memoryview(b""))
+    """Only the first part, until `StageTasks.fetch_upload` has succeeded."""
+
+
+@dataclass(eq=False, slots=True)
+class WorkItem:
+    """One microbatch at one stage."""
+
+    microbatch: int
+    input: bytes
+    labels: bytes
+    link: WorkerLink
+    """The worker of its next task."""
+    output_gradient: bytes = b""
+    results: dict[Direction, Result] = field(default_factory=dict)
+    is_held_out: bool = False
+
+    @property
+    def output(self) -> bytes:
+        return self.results[Direction.FORWARD].payload
+
+    @property
+    def input_gradient(self) -> bytes:
+        return self.results[Direction.BACKWARD].payload
+
+    @property
+    def is_tainted(self) -> bool:
+        """Whether an audit has ended without confirming one of its results."""
+        return any(result.is_confirmed is False for result in self.results.values())
+
+    @property
+    def is_confirmed(self) -> bool:
+        return all(result.is_confirmed for result in self.results.values())
+
+    @property
+    def worker_ids(self) -> tuple[int, ...]:
+        """Every worker whose bytes are used. There are several if one took over from another."""
+        senders = [result.worker_id for result in self.results.values()]
+        return tuple(dict.fromkeys((*senders, self.link.worker_id)))
+
+    def copy_operands(self, link: WorkerLink) -> "WorkItem":
+        """Return a work item without results, for a repetition on `link` outside the step."""
+        return WorkItem(self.microbatch, self.input, self.labels, link, self.output_gradient)
+
+
+def list_observations(work_items: Iterable[WorkItem], direction: Direction) -> list[Observation]:
+    return [item for work in work_items if (item := work.results[direction].observation)]
+
+
+def collect_operands(work_items: Sequence[WorkItem]) -> Operands:
+    """Return what a peer needs to repeat the passes that all of `work_items` have had."""
+    has_backward = all(Direction.BACKWARD in work.results for work in work_items)
+    return Operands(
+        [work.input for work in work_items],
+        [work.labels for work in work_items],
+        [work.output_gradient for work in work_items] if has_backward else None,
+    )
+
+
+def describe_hops(work_items: Sequence[WorkItem]) -> list[Hop]:
+    """Return the workers of each work item, and the digests of its payloads."""
+    hops = []
+    for work in work_items:
+        digests = (
+            compute_digest(work.input),
+            work.results[Direction.FORWARD].digest,
+            compute_digest(work.output_gradient),
+            work.results[Direction.BACKWARD].digest,
+        )
+        hops.append(Hop(work.worker_ids, *(digest[:HOP_DIGEST_SIZE] for digest in digests)))
+    return hops
+
+
+def group_by_worker(work_items: Iterable[WorkItem]) -> list[list[WorkItem]]:
+    """Split `work_items` into one list for each connection, in order of first appearance."""
+    groups: dict[WorkerLink, list[WorkItem]] = {}
+    for work in work_items:
+        groups.setdefault(work.link, []).append(work)
+    return list(groups.values())
