@@ -10,7 +10,10 @@ from stagewise.exact.backend import Backend
 from stagewise.exact.conformance import find_wrong_operation
 
 REFERENCE_BACKEND = "stagewise.exact.reference:ReferenceBackend"
-FUSED_BACKENDS = {"cpu": ("stagewise.exact.cpu:CpuBackend",)}
+FUSED_BACKENDS = {
+    "cpu": ("stagewise.exact.cpu:CpuBackend",),
+    "cuda": ("stagewise.exact.cuda:CudaBackend", "stagewise.exact.cuda_library:CudaLibraryBackend"),
+}
 """By device type, fastest first. A module is imported only for its device."""
 
 logger = logging.getLogger(__name__)

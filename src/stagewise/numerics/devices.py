@@ -1,5 +1,8 @@
 """The few calls that differ between the CPU and an accelerator."""
 
+import ctypes
+import functools
+import sys
 from concurrent.futures import Future
 
 import torch
@@ -8,11 +11,22 @@ from torch import Tensor
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import run_in_background
 
+CU_CTX_SCHED_BLOCKING_SYNC = 4
+
 
 def set_current_device(device: torch.device) -> None:
     """Make `device` current in this thread. Each new thread starts on `cuda:0`."""
     if device.type == "cuda" and device.index is not None:
         torch.cuda.set_device(device)
+    if device.type == "cuda" and torch.version.cuda is not None:
+        _disable_busy_waiting(torch.cuda.current_device())
+
+
+@functools.cache
+def _disable_busy_waiting(device_index: int) -> None:
+    """By default, a thread that waits for the GPU occupies a core. PyTorch has no such setting."""
+    driver = ctypes.CDLL("nvcuda.dll" if sys.platform == "win32" else "libcuda.so.1")
+    driver.cuDevicePrimaryCtxSetFlags_v2(device_index, CU_CTX_SCHED_BLOCKING_SYNC)
 
 
 def allocate_on_device(count: int, device: torch.device) -> Tensor:

@@ -1,0 +1,137 @@
+"""The GPU back ends equal the reference: on a GPU, in Triton's interpreter, and by their PTX."""
+
+import dataclasses
+import importlib.util
+import multiprocessing
+import re
+import types
+from concurrent.futures import ProcessPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+
+from stagewise.exact import cuda_library
+from stagewise.exact.cases import DISTRIBUTIONS, OPERATIONS, Case, run_operation
+from tests.exact.comparison import MIXTURES, assert_matches_reference, draw_case
+
+CPU = torch.device("cpu")
+DEVICE = torch.device("cuda") if torch.cuda.is_available() else CPU
+SMALL_CASE = Case(token_count=3, input_size=18, output_size=5, head_size=6)
+SATURATED_CASE = dataclasses.replace(SMALL_CASE, distributions=("saturated",))
+INTERPRETED_CASES = [
+    dataclasses.replace(SMALL_CASE, seed=seed, distributions=(name,))
+    for seed, name in enumerate(DISTRIBUTIONS)
+]
+CASES_OF_SEVERAL_TILES = {
+    "linear": [
+        dataclasses.replace(SATURATED_CASE, input_size=4200),
+        dataclasses.replace(SATURATED_CASE, output_size=530),
+    ],
+    "matrix_gradient": [
+        dataclasses.replace(SATURATED_CASE, token_count=530),
+        dataclasses.replace(SMALL_CASE, input_size=70, output_size=1100),
+    ],
+    "norm": [dataclasses.replace(SMALL_CASE, sequence_count=1, token_count=260)],
+    "attention": [Case(token_count=70, head_count=4, key_value_head_count=2, head_size=34)],
+    "swiglu": [dataclasses.replace(SMALL_CASE, output_size=1100)],
+}
+SHARED_MEMORY_BYTES = {86: 99 * 1024, 90: 227 * 1024}
+# The assembler may fuse an addition or multiplication that names no rounding mode.
+INEXACT_INSTRUCTION = re.compile(
+    r"\b(?:(?:fma|mad|div|rcp|sqrt|atom|red)\.\S*f\d\d|(?:add|sub|mul)(?:\.ftz)?\.f\d\d|\S+\.approx)"
+)
+
+requires_triton = pytest.mark.skipif(
+    importlib.util.find_spec("triton") is None, reason="Triton is not installed"
+)
+
+
+def create_backend(device):
+    from stagewise.exact.cuda import CudaBackend
+
+    return CudaBackend(device)
+
+
+def compare_in_interpreter(operation):
+    with np.errstate(all="ignore"):
+        for case in INTERPRETED_CASES + CASES_OF_SEVERAL_TILES.get(operation, []):
+            assert_matches_reference(create_backend(CPU), operation, case)
+
+
+@pytest.fixture(scope="module")
+def interpreter_process():
+    """Triton reads `TRITON_INTERPRET` when it is imported."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        pool.submit(enable_interpreter).result()
+        yield pool
+
+
+def enable_interpreter():
+    pytest.MonkeyPatch().setenv("TRITON_INTERPRET", "1")
+
+
+@requires_triton
+@pytest.mark.skipif(DEVICE == CPU, reason="no CUDA device")
+@pytest.mark.parametrize("operation", OPERATIONS)
+def test_kernels_match_the_reference_on_a_gpu(operation):
+    for seed in range(len(MIXTURES)):
+        assert_matches_reference(create_backend(DEVICE), operation, draw_case(seed))
+
+
+@requires_triton
+@pytest.mark.parametrize("operation", OPERATIONS)
+def test_kernels_match_the_reference_in_the_interpreter(operation, interpreter_process):
+    interpreter_process.submit(compare_in_interpreter, operation).result()
+
+
+@requires_triton
+@pytest.mark.parametrize("capability", SHARED_MEMORY_BYTES)
+def test_compiled_kernels_are_exact_fit_the_gpu_and_serve_any_batch(capability, monkeypatch):
+    import triton
+
+    target, kernels = triton.backends.compiler.GPUTarget("cuda", capability, 32), {}
+    driver = types.SimpleNamespace(
+        get_current_device=lambda: capability,
+        get_current_stream=lambda device: 0,
+        get_current_target=lambda: target,
+    )
+
+    def create_compiler(function, grid):
+        def compile_kernel(*arguments, **options):
+            kernel = function.run(*arguments, grid=grid, warmup=True, **options)
+            kernels[kernel.hash] = kernel
+
+        return compile_kernel
+
+    def compile_operations(sequence_count):
+        sizes = {"token_count": 64, "input_size": 1024, "output_size": 1024, "head_size": 128}
+        for name in OPERATIONS:
+            run_operation(create_backend(CPU), name, Case(sequence_count=sequence_count, **sizes))
+        return sorted(kernel.name for kernel in kernels.values())
+
+    monkeypatch.setattr(triton.runtime.driver, "_active", driver)
+    monkeypatch.setattr(triton.JITFunction, "__getitem__", create_compiler)
+    monkeypatch.setattr("stagewise.exact.cuda.products._is_hopper", lambda _: capability == 90)
+
+    assert compile_operations(1) == compile_operations(3) == compile_operations(16)
+    assert any(".s32.s8.s8" in kernel.asm["ptx"] for kernel in kernels.values())
+    for kernel in kernels.values():
+        assert not INEXACT_INSTRUCTION.findall(kernel.asm["ptx"]), kernel.name
+        assert kernel.metadata.shared <= SHARED_MEMORY_BYTES[capability], kernel.name
+
+
+@pytest.mark.parametrize("operation", ["linear", "matrix_gradient"])
+def test_library_products_match_the_reference(operation, monkeypatch):
+    monkeypatch.setattr(cuda_library, "BAND_VALUE_COUNT", 2**16)
+    if DEVICE == CPU:  # The CPU's int8 product can saturate without VNNI.
+        monkeypatch.setattr(torch, "_int_mm", lambda a, b: (a.double() @ b.double()).int())
+    backend = cuda_library.CudaLibraryBackend(DEVICE)
+    for seed in range(len(MIXTURES)):
+        assert_matches_reference(backend, operation, draw_case(seed))
+
+
+def test_a_product_that_could_overflow_is_refused():
+    backend, rows = cuda_library.CudaLibraryBackend(CPU), torch.ones(1, 2**17)
+    with pytest.raises(ValueError, match="at most 131071 terms, got 131072"):
+        backend.run_linear_forward(rows, backend.prepare_matrix(rows))
