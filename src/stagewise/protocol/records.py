@@ -126,6 +126,8 @@ class StageCommit(msgspec.Struct, frozen=True):
     """The microbatches of each of `contributors` and of `auditors`, in the same order."""
     settings_hash: str = ""
     """Of the settings with which the verifier ran the step."""
+    kernel_version: int = 0
+    """The definition of the workers' arithmetic. 0 stands for each device's own float32."""
 
 
 MAX_ADDED_TOKEN_COUNT = 4096

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Mapping
 
 from stagewise import __version__
 from stagewise.config import RunConfig
+from stagewise.exact import KERNEL_VERSION
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import OPERATOR_CHECK, Evidence, WorkerIdentity
 from stagewise.protocol.trusted import Application, LostOwner
@@ -224,6 +225,7 @@ class Admissions:
             verifiers=get_verifier_addresses(select_members(config.cluster, ledger.verifiers)),
             model=config.model,
             compression=config.compression,
+            kernel_version=KERNEL_VERSION,
             eviction=eviction.evidence if eviction else None,
         )
 
@@ -237,6 +239,7 @@ class Admissions:
             verifiers={},
             model=config.model,
             compression=config.compression,
+            kernel_version=KERNEL_VERSION,
             eviction=Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, detail),
         )
 

@@ -5,6 +5,7 @@ import msgspec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.exact import KERNEL_VERSION
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId, BlobId
@@ -115,6 +116,7 @@ class Stage:
             msgspec.structs.replace(
                 commit,
                 auditors=auditors,
+                kernel_version=KERNEL_VERSION,
                 accepted_counts=tuple(accepted_counts[worker_id] for worker_id in contributors),
                 audited_counts=tuple(audited_counts[worker_id] for worker_id in auditors),
             )
@@ -206,7 +208,6 @@ class Stage:
         """Let `clean` enter the baselines, and return the detector state."""
         if attempt is not None:
             attempt.update_baselines(clean)
-            self._set_shadow_sources(attempt.create_shadow_sources(clean))
         return self._detector.encode_state()
 
 

@@ -201,8 +201,8 @@ class StageTasks:
         ):
             return None
         is_finite = reply.digest != EMPTY_DIGEST
-        payloads, expected = [reply.digest, reply.payload], [DIGEST_SIZE, size * is_finite]
-        if not self.check_sizes(link, origin, payloads, expected):
+        expected = [DIGEST_SIZE, size * is_finite]
+        if not self.check_sizes(link, origin, [reply.digest, reply.payload], expected):
             return None
         claim = UploadClaim(link.worker_id, reply.digest, origin, share, upload_format)
         claim.payload, claim.flag = reply.payload, None if is_finite else NOT_FINITE_FLAG

@@ -186,8 +186,6 @@ class Flow:
                 labels = self._plan.labels[index] if self._layout.is_last else b""
                 link = self._shares.draw_link()
                 work_items[index] = WorkItem(index, payload, labels, link, is_held_out=is_held_out)
-                if self._layout.is_first:
-                    work_items[index].confirmed_operands.add(Direction.FORWARD)
             self._dispatch_tasks(
                 self._run_forward,
                 [work_items[index] for index in hand_off.microbatches if index in work_items],
