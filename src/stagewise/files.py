@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 import secrets
 import shutil
 import sys
@@ -17,6 +18,18 @@ DEFAULT_MODE = 0o666
 PRIVATE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 STAGING_PREFIX = ".staging-"
+URL_PREFIX_PATTERN = re.compile(r"[^/\\]{2,}:[/\\]")
+"""Matches `s3://bucket` and `user@host:/path`, but not the drive letter of `C:/data`."""
+
+
+def check_local_path(text: str) -> str:
+    """Return `text`, or raise `ValueError` for a URL, which `Path` reads as a relative path."""
+    if URL_PREFIX_PATTERN.match(text):
+        raise ValueError(
+            f"{text!r} is a URL, and only local paths are supported. Use a local or mounted path, "
+            "and transfer the files separately. If it is a local path, prefix it with './'."
+        )
+    return text
 
 
 def replace_file(

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from stagewise.cli.options import outdated_option, pass_run_directory
+from stagewise.cli.options import OUTPUT_DIRECTORY, outdated_option, pass_run_directory
 from stagewise.deployment.backup import create_backup
 from stagewise.deployment.run_directory import RunDirectory
 
@@ -16,7 +16,7 @@ from stagewise.deployment.run_directory import RunDirectory
     "--output",
     "output_directory",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=OUTPUT_DIRECTORY,
     help="The backup directory to create.",
 )
 @outdated_option

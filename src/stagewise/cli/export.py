@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from stagewise.cli.options import outdated_option, pass_run_directory, step_option
+from stagewise.cli.options import OUTPUT_DIRECTORY, outdated_option, pass_run_directory, step_option
 from stagewise.deployment.run_directory import RunDirectory
 
 
@@ -15,7 +15,7 @@ from stagewise.deployment.run_directory import RunDirectory
     "--output",
     "output_directory",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=OUTPUT_DIRECTORY,
     help="The model directory to create.",
 )
 @step_option

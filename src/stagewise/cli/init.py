@@ -14,6 +14,7 @@ from stagewise.cli.formatting import create_console
 from stagewise.cli.options import (
     EXISTING_DIRECTORY,
     EXISTING_FILE,
+    OUTPUT_DIRECTORY,
     outdated_option,
     override_option,
 )
@@ -57,7 +58,6 @@ from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embed
 from stagewise.protocol.records import DataVersion
 from stagewise.protocol.settings import flatten_config
 
-NEW_DIRECTORY = click.Path(file_okay=False, path_type=Path)
 FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410}
 LOOPBACK_HOSTS = {"coordinators": ["127.0.0.1"], "verifiers": ["127.0.0.1"] * 2}
 ADDITION_STEPS = """
@@ -68,8 +68,8 @@ Next:
 
 
 @click.command("init")
-@click.argument("directory_argument", metavar="DIR", required=False, type=NEW_DIRECTORY)
-@click.option("--run-dir", "directory_option", type=NEW_DIRECTORY, help="An alternative to DIR.")
+@click.argument("directory_argument", metavar="DIR", required=False, type=OUTPUT_DIRECTORY)
+@click.option("--run-dir", "directory_option", type=OUTPUT_DIRECTORY, help="An alternative to DIR.")
 @click.option("--preset", type=click.Choice(["7b", "home", "tiny"], case_sensitive=False))
 @click.option("--run-file", type=EXISTING_FILE, help="Take the settings from this run file.")
 @click.option(

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 import click
 
 from stagewise.cli.formatting import KERNEL_NOTICE, create_console, format_goodput
-from stagewise.cli.options import EXISTING_FILE, override_option
+from stagewise.cli.options import EXISTING_FILE, OUTPUT_DIRECTORY, override_option
 from stagewise.cli.progress import ProgressDisplay
 from stagewise.deployment.arguments import resolve_arguments
 from stagewise.deployment.errors import DeploymentError
@@ -47,7 +47,7 @@ STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
     "--run-dir",
     "directory",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=OUTPUT_DIRECTORY,
     help="Holds all state. An existing run resumes.",
 )
 @click.option("--steps", type=int, metavar="N", help="Stop when N steps are committed in total.")

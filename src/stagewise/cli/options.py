@@ -8,9 +8,25 @@ from typing import Any
 import click
 
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import check_local_path
 
-EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
-EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+class LocalPath(click.Path):
+    """The type of every path parameter. It refuses a URL."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        try:
+            if isinstance(value, str):
+                check_local_path(value)
+        except ValueError as error:
+            self.fail(str(error), param, ctx)
+        return super().convert(value, param, ctx)
+
+
+EXISTING_DIRECTORY = LocalPath(exists=True, file_okay=False, path_type=Path)
+EXISTING_FILE = LocalPath(exists=True, dir_okay=False, path_type=Path)
+OUTPUT_DIRECTORY = LocalPath(file_okay=False, path_type=Path)
+OUTPUT_FILE = LocalPath(dir_okay=False, path_type=Path)
 
 override_option = click.option(
     "--set",

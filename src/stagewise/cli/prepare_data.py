@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from stagewise.cli.options import OUTPUT_FILE, LocalPath
 from stagewise.data.directory_contents import check_omitted_directories
 from stagewise.data.documents import ReadOptions, find_document_files
 
@@ -26,18 +27,22 @@ def _parse_encoding(context: click.Context, parameter: click.Parameter, value: s
 
 
 @click.command()
-@click.argument("inputs", metavar="INPUT...", nargs=-1, required=True)
+@click.argument(
+    "inputs", metavar="INPUT...", nargs=-1, required=True, type=LocalPath(readable=False)
+)
 @click.option(
     "-o",
     "--output",
     required=True,
     metavar="NAME.bin",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=OUTPUT_FILE,
     help="The token file. NAME.idx and NAME.meta.json are written beside it.",
 )
 @click.option(
     "--tokenizer",
     "tokenizer_name",
+    type=LocalPath(readable=False),
+    metavar="NAME",
     default="bytes",
     show_default=True,
     help="A Hugging Face model name or directory, or `bytes`.",

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from stagewise.cli.options import EXISTING_DIRECTORY
+from stagewise.cli.options import EXISTING_DIRECTORY, OUTPUT_DIRECTORY
 from stagewise.deployment.backup import restore_backup
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.protocol.eviction_text import format_time
@@ -22,7 +22,7 @@ evicted newcomers: {result.revocation_count:,}.
 
 @click.command("restore")
 @click.argument("backup_directory", metavar="BACKUP", type=EXISTING_DIRECTORY)
-@click.argument("directory", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("directory", metavar="DIR", type=OUTPUT_DIRECTORY)
 @click.option(
     "--paused",
     "is_paused",

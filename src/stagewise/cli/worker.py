@@ -15,6 +15,7 @@ from rich.console import Console
 from rich.logging import RichHandler
 
 from stagewise.cli.formatting import KERNEL_NOTICE, create_console, escape_text
+from stagewise.cli.options import OUTPUT_DIRECTORY
 from stagewise.cli.worker_display import display_progress
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.volunteer import (
@@ -72,7 +73,7 @@ def _convert_cap(context: click.Context, parameter: click.Parameter, mbit: float
 @click.option(
     "--state-dir",
     "state_directory",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=OUTPUT_DIRECTORY,
     help="Holds the key and the saved weights. Default: one for this invitation in your profile.",
 )
 @click.option(

@@ -18,6 +18,7 @@ from stagewise.config import ModelConfig, RunConfig
 from stagewise.deployment.constraints import check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.settings import SettingError, Settings, convert_settings
+from stagewise.files import check_local_path
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.settings import (
     STORED_RUN_DEFAULTS,
@@ -172,7 +173,7 @@ def _resolve_paths(settings: Settings, base_directory: Path) -> Settings:
         if not path.strip():
             raise DeploymentError("a path in the settings is empty. Name a file, or remove it.")
         try:
-            return (base_directory / Path(path).expanduser()).resolve()
+            return (base_directory / Path(check_local_path(path)).expanduser()).resolve()
         except (RuntimeError, ValueError) as error:
             raise DeploymentError(f"the path {path!r} cannot be resolved: {error}") from None
 
