@@ -1,6 +1,7 @@
 """The imports between packages follow the table in CONTRIBUTING.md."""
 
 import ast
+import graphlib
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -28,7 +29,7 @@ def list_modules() -> Iterator[tuple[str, Path]]:
             yield package, path
 
 
-def find_imported_packages(path: Path) -> set[str]:
+def list_imported_names(path: Path) -> list[str]:
     """Imports inside functions and under `TYPE_CHECKING` count too."""
     names = []
     for node in ast.walk(ast.parse(path.read_bytes())):
@@ -37,6 +38,11 @@ def find_imported_packages(path: Path) -> set[str]:
         elif isinstance(node, ast.ImportFrom):
             assert node.level == 0, f"{path}:{node.lineno} has a relative import"
             names += [f"{node.module}.{alias.name}" for alias in node.names]
+    return names
+
+
+def find_imported_packages(path: Path) -> set[str]:
+    names = list_imported_names(path)
     return {name.split(".")[1] for name in names if name.startswith("stagewise.")} - {"__version__"}
 
 
@@ -53,3 +59,14 @@ def test_packages_import_only_from_earlier_rows():
         if row_indices[imported] >= row_indices[package]
     ]
     assert violations == []
+
+
+def test_storage_modules_have_no_import_cycle():
+    prefix = "stagewise.storage."
+    imports = {
+        path.stem: {
+            name.split(".")[2] for name in list_imported_names(path) if name.startswith(prefix)
+        }
+        for path in (SOURCE_DIRECTORY / "storage").glob("*.py")
+    }
+    assert set(graphlib.TopologicalSorter(imports).static_order()) == imports.keys()

@@ -4,7 +4,8 @@ import pytest
 
 from stagewise.protocol.records import Placement, SnapshotAdoption, SnapshotRelease
 from stagewise.storage.errors import RecordError
-from stagewise.storage.ledger_state import LedgerState, StoredStage
+from stagewise.storage.ledger_contents import StoredStage
+from stagewise.storage.ledger_state import LedgerState
 
 PLACEMENT = Placement("verifier-0", "verifier-1")
 ADOPTION, RELEASE = (

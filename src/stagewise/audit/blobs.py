@@ -21,7 +21,8 @@ from stagewise.storage.blob_id import BLOB_DIRECTORY, is_blob_id
 from stagewise.storage.blobs import CHUNK_BYTES
 from stagewise.storage.errors import LogDamagedError, RecordError
 from stagewise.storage.files import iterate_entries, read_checkpoint
-from stagewise.storage.ledger_state import LedgerState, StoredStage
+from stagewise.storage.ledger_contents import StoredStage
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.sqlite_log import LedgerFile
 from stagewise.training.snapshot import rebuild_state
 from stagewise.training.state import StateError

@@ -6,7 +6,7 @@ import msgspec
 
 from stagewise.audit.ledger import CommittedStep
 from stagewise.protocol.records import ROUTES_FORMAT_VERSION, StepRoutes, is_chain_intact
-from stagewise.storage.ledger_state import EvictedWorker
+from stagewise.storage.ledger_contents import EvictedWorker
 
 
 def find_route_violation(

@@ -29,7 +29,8 @@ from stagewise.storage.blob_progress import call_with_progress
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.files import read_blob
-from stagewise.storage.ledger_state import LedgerState, StoredStage
+from stagewise.storage.ledger_contents import StoredStage
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.training.snapshot import rebuild_state
 from stagewise.training.state import StateError
 from stagewise.transport.peers import Peers

@@ -4,10 +4,7 @@ The leader checks a record before it appends it, every mirror checks it again, a
 replays the same checks.
 """
 
-from __future__ import annotations
-
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
 
 from stagewise.protocol.records import (
     Assignment,
@@ -32,13 +29,11 @@ from stagewise.protocol.records import (
 )
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.errors import RecordError
+from stagewise.storage.ledger_contents import LedgerContents
 from stagewise.storage.settings import validate_settings
 
-if TYPE_CHECKING:
-    from stagewise.storage.ledger_state import LedgerState
 
-
-def validate_record(state: LedgerState, record: Record) -> None:
+def validate_record(state: LedgerContents, record: Record) -> None:
     """Raise `RecordError` unless `record` may be the next record."""
     if isinstance(record, Genesis) != (state.length == 0):
         raise RecordError("Genesis must be the first record, and only the first")
@@ -78,23 +73,23 @@ def validate_record(state: LedgerState, record: Record) -> None:
                 raise RecordError("the owner and the backup of a stage must differ")
 
 
-def _validate_worker_ids(state: LedgerState, worker_ids: Iterable[int]) -> None:
+def _validate_worker_ids(state: LedgerContents, worker_ids: Iterable[int]) -> None:
     if unknown_ids := set(worker_ids).difference(state.workers):
         raise RecordError(f"worker {min(unknown_ids)} is not enrolled")
 
 
-def _validate_stage_count(state: LedgerState, field_name: str, count: int) -> None:
+def _validate_stage_count(state: LedgerContents, field_name: str, count: int) -> None:
     if count != len(state.stages):
         raise RecordError(f"{field_name} has {count} items for {len(state.stages)} stages")
 
 
-def _validate_attempt(state: LedgerState, attempt: AttemptId) -> None:
+def _validate_attempt(state: LedgerContents, attempt: AttemptId) -> None:
     expected = AttemptId(state.epoch, state.attempt_count, state.committed_step_count)
     if attempt != expected:
         raise RecordError(f"{attempt} is stale or out of order: expected {expected}")
 
 
-def _validate_new_blob(state: LedgerState, blob_id: BlobId) -> None:
+def _validate_new_blob(state: LedgerContents, blob_id: BlobId) -> None:
     try:
         expiry = get_blob_expiry(blob_id)
     except ValueError:
@@ -105,7 +100,7 @@ def _validate_new_blob(state: LedgerState, blob_id: BlobId) -> None:
         raise RecordError(f"snapshot {blob_id} was released")
 
 
-def _validate_enrolment(state: LedgerState, record: Enrolment) -> None:
+def _validate_enrolment(state: LedgerContents, record: Enrolment) -> None:
     for worker in record.workers:
         if worker.worker_id in state.workers:
             raise RecordError(f"worker ID {worker.worker_id} is already in use")
@@ -122,7 +117,7 @@ def _validate_enrolment(state: LedgerState, record: Enrolment) -> None:
             raise RecordError(f"two workers of one enrolment have the same {field_name}")
 
 
-def _validate_rebalance(state: LedgerState, record: Rebalance) -> None:
+def _validate_rebalance(state: LedgerContents, record: Rebalance) -> None:
     for move in record.moves:
         worker = state.workers.get(move.worker_id)
         if worker is None or worker.is_pinned or move.worker_id in state.evictions:
@@ -131,7 +126,7 @@ def _validate_rebalance(state: LedgerState, record: Rebalance) -> None:
             raise RecordError(f"stage_index {move.stage_index} does not exist")
 
 
-def _validate_initialization(state: LedgerState, record: Initialization) -> None:
+def _validate_initialization(state: LedgerContents, record: Initialization) -> None:
     if any(state.stages):
         raise RecordError("the stages already have a stored state")
     _validate_stage_count(state, "stages", len(record.stages))
@@ -144,7 +139,7 @@ def _validate_initialization(state: LedgerState, record: Initialization) -> None
             _validate_new_blob(state, blob_id)
 
 
-def _validate_adoption(state: LedgerState, record: SnapshotAdoption) -> None:
+def _validate_adoption(state: LedgerContents, record: SnapshotAdoption) -> None:
     if not 0 <= record.stage_index < len(state.placements):
         raise RecordError(f"stage_index {record.stage_index} does not exist")
     stage, placement = state.stages[record.stage_index], state.placements[record.stage_index]
@@ -157,7 +152,7 @@ def _validate_adoption(state: LedgerState, record: SnapshotAdoption) -> None:
     _validate_new_blob(state, record.snapshot)
 
 
-def _validate_rollback(state: LedgerState, record: Rollback) -> None:
+def _validate_rollback(state: LedgerContents, record: Rollback) -> None:
     earlier = [item for item in (0, *state.checkpoints) if item < state.committed_step_count]
     if record.step_count not in earlier:
         raise RecordError(
@@ -165,7 +160,7 @@ def _validate_rollback(state: LedgerState, record: Rollback) -> None:
         )
 
 
-def _validate_refusal(state: LedgerState, record: Refusal) -> None:
+def _validate_refusal(state: LedgerContents, record: Refusal) -> None:
     _validate_attempt(state, record.attempt)
     _validate_stage_count(state, "detectors", len(record.detectors))
     for detector, previous in zip(record.detectors, state.detectors, strict=True):
@@ -173,7 +168,7 @@ def _validate_refusal(state: LedgerState, record: Refusal) -> None:
             _validate_new_blob(state, detector)
 
 
-def _validate_commit(state: LedgerState, record: Commit) -> None:
+def _validate_commit(state: LedgerContents, record: Commit) -> None:
     _validate_attempt(state, record.attempt)
     _validate_stage_count(state, "stages", len(record.stages))
     _validate_stage_count(state, "placements", len(state.placements))
@@ -190,14 +185,14 @@ def _validate_commit(state: LedgerState, record: Commit) -> None:
             raise RecordError(f"{location}: {error}") from None
 
 
-def _validate_settings_hash(state: LedgerState, settings_hash: str) -> None:
+def _validate_settings_hash(state: LedgerContents, settings_hash: str) -> None:
     if settings_hash != state.settings_hash:
         raise RecordError(
             f"settings_hash is {settings_hash!r}, and the ledger has {state.settings_hash!r}"
         )
 
 
-def _validate_samples(state: LedgerState, record: Commit) -> None:
+def _validate_samples(state: LedgerContents, record: Commit) -> None:
     if record.admitted_count < 1:
         raise RecordError(f"step {record.attempt.step} admits no microbatch")
     planned = state.list_planned_samples(record)
@@ -219,7 +214,7 @@ def _validate_samples(state: LedgerState, record: Commit) -> None:
         raise RecordError(f"sample {min(unplanned)} was not planned for {record.attempt}")
 
 
-def _validate_participants(state: LedgerState, stage_index: int, stage: StageCommit) -> None:
+def _validate_participants(state: LedgerContents, stage_index: int, stage: StageCommit) -> None:
     owner, backup = state.placements[stage_index].owner, state.placements[stage_index].backup
     if stage.holders not in ([(owner, backup), (backup, owner)] if backup else [(owner,)]):
         raise RecordError(f"holders {stage.holders} are not {state.placements[stage_index]}")
@@ -237,7 +232,7 @@ def _validate_participants(state: LedgerState, stage_index: int, stage: StageCom
     raise RecordError(f"contributors {stage.contributors} is empty or has duplicates")
 
 
-def _validate_stage_blobs(state: LedgerState, stage_index: int, stage: StageCommit) -> None:
+def _validate_stage_blobs(state: LedgerContents, stage_index: int, stage: StageCommit) -> None:
     previous, version = state.stages[stage_index], state.committed_step_count + 1
     if previous is None or stage.snapshot != previous.snapshot:
         _validate_new_blob(state, stage.snapshot)

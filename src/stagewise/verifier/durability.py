@@ -32,7 +32,8 @@ from stagewise.protocol.settings import hash_config
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
-from stagewise.storage.ledger_state import LedgerState, StoredStage
+from stagewise.storage.ledger_contents import StoredStage
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.training.snapshot import StateBuilder, encode_snapshot
 from stagewise.training.state import StageState, StateError, StateUpdate, create_initial_state
 from stagewise.transport.host import Host

@@ -17,7 +17,7 @@ from stagewise.protocol.base import RequestError
 from stagewise.protocol.export import ExportedWeights, ExportWeights, get_export_blob_id
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore
-from stagewise.storage.ledger_state import StoredStage
+from stagewise.storage.ledger_contents import StoredStage
 from stagewise.training.state import StageState, StateError
 from stagewise.transport.host import Host
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage, is_same_version

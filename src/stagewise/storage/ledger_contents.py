@@ -1,0 +1,224 @@
+"""The fields of a ledger's state, and the queries on them.
+
+`record_rules` checks a record against them, and `ledger_state` applies it.
+"""
+
+import itertools
+from collections.abc import Container
+from itertools import chain, filterfalse, islice
+
+import msgspec
+
+from stagewise.config import ModelConfig, RunConfig, StorageConfig
+from stagewise.protocol.records import (
+    BlobId,
+    Commit,
+    DataPeriod,
+    DataVersion,
+    Evidence,
+    Placement,
+    Validation,
+    WorkerIdentity,
+)
+from stagewise.protocol.settings import (
+    SettingValues,
+    apply_stored_settings,
+)
+from stagewise.protocol.status import StepSummary
+from stagewise.protocol.topology import Topology
+from stagewise.storage.blob_id import get_blob_expiry
+from stagewise.storage.checkpoints import Cursor
+
+
+class EvictedWorker(msgspec.Struct, frozen=True):
+    """An eviction, with the step and the attempt that were next when it was recorded."""
+
+    evidence: Evidence
+    step: int
+    attempt_number: int
+
+    @property
+    def last_attempt_number(self) -> int:
+        """Includes the attempts that were still open, and had sent the worker a task."""
+        return max(self.attempt_number, self.evidence.attempt_number)
+
+
+class StoredStage(msgspec.Struct, frozen=True):
+    """The blobs that rebuild one version of one stage."""
+
+    version: int
+    weights_hash: str
+    replica_hash: str
+    snapshot: BlobId
+    snapshot_version: int
+    updates: tuple[BlobId, ...]
+    """The updates from `snapshot_version` to `version`, in order."""
+
+    @property
+    def blob_ids(self) -> tuple[BlobId, ...]:
+        return (self.snapshot, *self.updates)
+
+
+class LedgerContents(msgspec.Struct):
+    """A change to the fields needs a new `chain.CHECKPOINT_KEY`."""
+
+    run_id: str = ""
+    model: ModelConfig = ModelConfig()
+    storage: StorageConfig = StorageConfig()
+    """The retention settings in the ledger, so that all nodes retain the same blobs."""
+    settings: SettingValues = {}
+    settings_hash: str = ""
+    length: int = 0
+    head_hash: str = ""
+    epoch: int = 0
+    leader: str | None = None
+    verifiers: tuple[str, ...] = ()
+    """Of the latest `Epoch`. If empty, the run file decides."""
+    first_verifiers: tuple[str, ...] = ()
+    """Of the first `Epoch` that names any."""
+    topology: Topology = Topology()
+    committed_step_count: int = 0
+    attempt_count: int = 0
+    is_paused: bool = False
+    is_restored: bool = False
+    is_restore_unused: bool = False
+    """No commit, and no change by the operator, has followed the last `Restore`."""
+    needs_unused_epoch: bool = False
+    """No `Epoch` has followed the last `Restore`, so a lost history may have used the next ones."""
+    history_id: int = 0
+    """The first epoch after the last `Restore`, or 0 without one. Until then, a lower bound."""
+    copy_id: str = ""
+    """Of the last `Restore`."""
+    receipt_head: tuple[int, int, str] = (0, 0, "")
+    """`epoch`, `length` and `head_hash` after the last record whose loss must stop the run."""
+    placements: tuple[Placement, ...] = ()
+    workers: dict[int, WorkerIdentity] = {}
+    workers_by_key: dict[bytes, WorkerIdentity] = {}
+    used_invitation_ids: set[str] = set()
+    """The invitations that admit no new key, including the revoked ones."""
+    revoked_invitation_ids: set[str] = set()
+    revoked_keys: set[bytes] = set()
+    bound_invitations: dict[str, int] = {}
+    """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
+    eligible_worker_ids: list[set[int]] = []
+    """By stage index, the workers that are enrolled and not evicted."""
+    enrolment_counts: dict[int, int] = {}
+    """By stage index, the workers that enrolled there, wherever they are now."""
+    early_departures: dict[int, set[int]] = {}
+    """By stage index, the workers that moved away before the first commit. They are members."""
+    worker_records: dict[int, bytes] = {}
+    """By worker ID, the encoded `WorkerRecord` of its last strike or move."""
+    evictions: dict[int, EvictedWorker] = {}
+    committed_step_counts: dict[int, int] = {}
+    """By worker ID, for every enrolled worker."""
+    accepted_microbatch_counts: dict[int, int] = {}
+    audited_microbatch_counts: dict[int, int] = {}
+    """By worker ID."""
+    stages: list[StoredStage | None] = []
+    detectors: list[BlobId | None] = []
+    holders: list[tuple[str, ...]] = []
+    """By stage index, the verifiers that stored the last committed step."""
+    contributor_counts: list[int] = []
+    """By stage index, the workers that uploaded in the last committed step."""
+    adopted_snapshots: list[BlobId] = []
+    """Those that have not expired. No record adopts one twice, so a replaced one is garbage."""
+    released_snapshots: list[BlobId] = []
+    """Of the `SnapshotRelease` records. Expired ones may be omitted."""
+    initial_stages: list[StoredStage] = []
+    """Step 0. Empty if a backup omitted it, or if the run began before release 0.5.0."""
+    checkpoint_fingerprint: str = ""
+    checkpoint_metadata: BlobId | None = None
+    """The configuration and the tokenizer of `model.checkpoint`, on the holders of stage 0."""
+    checkpoints: dict[int, list[StoredStage]] = {}
+    cursors: dict[int, Cursor] = {}
+    """For each version in `checkpoints`."""
+    discarded_step_count: int = 0
+    """The committed steps that rollbacks have removed."""
+    stale_detectors: list[BlobId | None] = []
+    """`detectors` at the last rollback. Their baselines describe discarded weights."""
+    routes: dict[int, BlobId] = {}
+    """The retained routes, by step."""
+    recent_steps: list[StepSummary] = []
+    validations: list[Validation] = []
+    retry_counts: dict[int, int] = {}
+    """The queue of requeued samples, oldest first: the retries used so far, by sample ID."""
+    next_sample_id: int = 0
+    data: DataVersion | None = None
+    data_periods: list[DataPeriod] = []
+    resumed_step: int = 0
+    """The first step after the last pause, rollback or restore."""
+    stage_audit_counts: dict[int, int] = {}
+
+    @property
+    def refusal_count(self) -> int:
+        return self.attempt_count - self.committed_step_count - self.discarded_step_count
+
+    @property
+    def restore_revision(self) -> int:
+        """The Unix time of the last restore, or 0. No lost history has so high a revision."""
+        return self.history_id // 1000
+
+    @property
+    def retains_initial_step(self) -> bool:
+        """Whether step 0 is stored, or follows from `training.seed`."""
+        return bool(self.initial_stages) or self.model.checkpoint is None
+
+    def get_retained_stages(self) -> dict[int, list[StoredStage]]:
+        """Return the stored step 0 and the checkpoints, by step count."""
+        return ({0: self.initial_stages} if self.initial_stages else {}) | self.checkpoints
+
+    def resolve_config(self, file_config: RunConfig) -> RunConfig:
+        """Return the configuration of a node's run file, with the ledger's shared settings."""
+        if not self.settings:
+            return file_config
+        checkpoint = file_config.model.checkpoint or self.model.checkpoint
+        return apply_stored_settings(file_config, self.settings | {"model.checkpoint": checkpoint})
+
+    def plan_samples(self, count: int, reserved: Container[int] = ()) -> list[int]:
+        """Return the samples of a new attempt: requeued ones first, and none in `reserved`."""
+        available = chain(self.retry_counts, itertools.count(self.next_sample_id))
+        return list(islice(filterfalse(reserved.__contains__, available), count))
+
+    def list_planned_samples(self, commit: Commit) -> list[int]:
+        """Return the samples that the attempt of `commit`, which is the next record, ran."""
+        if not commit.sample_ranges:
+            return self.plan_samples(commit.planned_count)
+        ranges = itertools.starmap(range, commit.sample_ranges)
+        return list(islice(chain.from_iterable(ranges), commit.planned_count + 1))
+
+    def get_current_blobs(self, stage_index: int) -> list[BlobId]:
+        """Return the blobs without which the run cannot continue or be exported."""
+        stage, detector = self.stages[stage_index], self.detectors[stage_index]
+        metadata = self.checkpoint_metadata if stage_index == 0 else None
+        return list(filter(None, (*(stage.blob_ids if stage else ()), metadata, detector)))
+
+    def get_stage_blobs(self, stage_index: int) -> list[BlobId]:
+        """Return all live blobs of the stage: current state, checkpoints and retained routes."""
+        blob_ids = self.get_current_blobs(stage_index)
+        for stages in self.get_retained_stages().values():
+            blob_ids += stages[stage_index].blob_ids
+        if stage_index == len(self.stages) - 1:
+            blob_ids += self.routes.values()
+        return list(dict.fromkeys(blob_ids))
+
+    def get_live_blobs(self) -> set[BlobId]:
+        """Return the live blobs of all stages."""
+        return set().union(*map(self.get_stage_blobs, range(len(self.stages))))
+
+    def is_pending_snapshot(self, blob_id: BlobId) -> bool:
+        """`blob_id` must not be live. Only a snapshot's expiry is beyond the next attempt."""
+        is_garbage = blob_id in (*self.adopted_snapshots, *self.released_snapshots)
+        return not is_garbage and get_blob_expiry(blob_id) > self.attempt_count
+
+    def list_initial_members(self, stage_index: int) -> set[int]:
+        """Return the members of a stage that has not committed yet."""
+        return self.eligible_worker_ids[stage_index] | {
+            worker_id
+            for worker_id in self.early_departures.get(stage_index, ())
+            if self.workers[worker_id].stage_index != stage_index
+        }
+
+    def get_invitation_workers(self) -> dict[str, int]:
+        """Return the ID of the worker that used each invitation, by invitation ID."""
+        enrolled = {worker.invitation_id: worker.worker_id for worker in self.workers.values()}
+        return self.bound_invitations | enrolled
