@@ -61,6 +61,7 @@ from stagewise.launcher.messages import NodeExited, NodeSpec, Role
 from stagewise.launcher.resources import lock_run_directory, reserve_addresses
 from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs, get_verifier_count
+from stagewise.launcher.traffic import TrafficMeter
 from stagewise.model.huggingface import check_checkpoint_weights
 from stagewise.protocol.settings import apply_stored_settings, get_shared_settings
 from stagewise.protocol.status import GetStatus, RunStatus
@@ -118,6 +119,7 @@ class LocalCluster:
             raise_open_file_limit()
             stack.callback(self.run_directory.renew_launch_marker)
             stack.callback(self._flush_ledgers)
+            stack.callback(self._traffic.store_totals)
             specs = list(self.nodes.values())
             self._supervisor = Supervisor(self.run_directory, specs, lock_descriptor)
             stack.callback(self._supervisor.close)
@@ -166,12 +168,14 @@ class LocalCluster:
     def get_status(self) -> RunStatus | None:
         """Return the leader's status, or None while no coordinator leads."""
         self._check_startup()
+        byte_counts = self._traffic.read_byte_counts()
         try:
             status = call_leader(
                 self.run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS, self.config
             )
         except NoLeaderError:
             return None
+        self._traffic.add_status(status, byte_counts)
         if self._first_step_count is None:
             self._first_step_count = status.committed_step_count
         self._has_progressed |= status.committed_step_count > self._first_step_count
@@ -262,7 +266,12 @@ class LocalCluster:
         specs = create_node_specs(self.config, credentials, plan.attacks)
         if existing:  # A restore revokes the invitation of an evicted worker that it lacks.
             specs = [spec for spec in specs if spec.name not in state.revoked_invitation_ids]
-        self.nodes = {spec.name: replace(spec, hook=self.node_hook) for spec in specs}
+        self.nodes = {
+            spec.name: replace(spec, hook=self.node_hook, node_index=index)
+            for index, spec in enumerate(specs)
+        }
+        commit_count = state.committed_step_count + state.discarded_step_count
+        self._traffic = TrafficMeter(run_directory, self.nodes.values(), commit_count)
 
     def _flush_ledgers(self) -> None:
         """Killed nodes leave their last records in SQLite's write-ahead log."""

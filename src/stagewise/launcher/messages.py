@@ -31,6 +31,8 @@ class NodeSpec(msgspec.Struct, frozen=True):
     worker: WorkerSpec | None = None
     hook: str | None = None
     """`module:function`, called with the run directory and this value before the node starts."""
+    node_index: int = 0
+    """Its index among the nodes of the launch."""
 
 
 class NodeStarted(msgspec.Struct, tag=True, frozen=True):

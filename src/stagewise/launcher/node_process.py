@@ -23,6 +23,7 @@ from stagewise.files import create_directory
 from stagewise.launcher.attackers import FirstAttack, record_first_attack
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.launcher.topology import schedule_link_change
+from stagewise.launcher.traffic import share_process_traffic
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.parallel import set_task_thread_count
@@ -39,6 +40,7 @@ def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
     """Run the node until it stops, and return its exit status."""
     configure_logging()
     create_directory(run_directory.get_node_directory(spec.name))
+    share_process_traffic(run_directory, spec)
     if spec.hook is not None:
         pkgutil.resolve_name(spec.hook)(run_directory, spec)
     if spec.worker is not None:

@@ -10,6 +10,7 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.attackers import read_attack_plan, read_first_attack
+from stagewise.launcher.traffic import read_traffic_totals
 from stagewise.protocol.records import Commit
 from stagewise.protocol.status import StepSummary
 from stagewise.storage.checkpoints import summarize_steps
@@ -47,6 +48,10 @@ class Summary(msgspec.Struct, frozen=True):
     """Microbatches that a committed step planned and did not admit."""
     workers: list[WorkerSummary]
     format_version: int = 1
+    verifier_sent_bytes_per_step: float | None = None
+    worker_sent_bytes_per_step: float | None = None
+    worker_received_bytes_per_step: float | None = None
+    """The three are means for one node and one committed step, without the start-up."""
 
 
 def create_summary(run_directory: RunDirectory) -> Summary:
@@ -59,6 +64,7 @@ def create_summary(run_directory: RunDirectory) -> Summary:
     steps = [step for step, _ in summaries]
     step_seconds = [sum(step.phase_seconds.values()) for step in steps[:1]]
     step_seconds += [end.unix_time - start.unix_time for start, end in itertools.pairwise(steps)]
+    traffic = read_traffic_totals(run_directory)
     return Summary(
         committed_step_count=state.committed_step_count,
         goodput=compute_goodput(steps),
@@ -68,6 +74,9 @@ def create_summary(run_directory: RunDirectory) -> Summary:
         stage_hashes=[stage.weights_hash for stage in state.stages if stage],
         dropped_microbatch_count=sum(dropped_count for _, dropped_count in summaries),
         workers=_summarize_workers(run_directory, state),
+        verifier_sent_bytes_per_step=traffic.compute_bytes_per_step("verifier_sent"),
+        worker_sent_bytes_per_step=traffic.compute_bytes_per_step("worker_sent"),
+        worker_received_bytes_per_step=traffic.compute_bytes_per_step("worker_received"),
     )
 
 

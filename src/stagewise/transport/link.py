@@ -18,6 +18,7 @@ import msgspec
 
 from stagewise.config import LocalConfig
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
+from stagewise.transport.traffic import PROCESS_TRAFFIC
 
 MEGABIT = 1e6
 # Timers have a resolution of 1 ms, so rounding to the nearest one leaves no bias.
@@ -242,6 +243,7 @@ class ShapedStream:
 
     def _deliver_outgoing(self, data: memoryview) -> None:
         if self._is_open and not self._transport.is_closing():
+            PROCESS_TRAFFIC.add_sent_bytes(len(data))
             self._transport.write(data)
 
     def _deliver_incoming(self, data: memoryview) -> None:

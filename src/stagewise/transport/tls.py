@@ -28,6 +28,7 @@ from stagewise.transport.identity import Credentials
 from stagewise.transport.link import ClosedTransport, Link, ShapedStream
 from stagewise.transport.peers import parse_address
 from stagewise.transport.token_bucket import TokenBucket
+from stagewise.transport.traffic import PROCESS_TRAFFIC
 
 CONNECT_TIMEOUT_SECONDS = 20.0
 MAX_ANONYMOUS_CONNECTIONS = 4096
@@ -130,6 +131,7 @@ class _Channel(asyncio.BufferedProtocol):
         return self._read_buffer
 
     def buffer_updated(self, byte_count: int) -> None:
+        PROCESS_TRAFFIC.add_received_bytes(byte_count)
         data, self._read_buffer = self._read_buffer[:byte_count], memoryview(b"")
         if self._shaped_stream is None:
             self._deliver_bytes(data)
@@ -192,7 +194,7 @@ class _Channel(asyncio.BufferedProtocol):
         if not data or self._transport.is_closing():
             return
         if not self._backlog and len(data) <= _WRITE_BYTES:
-            self._transport.write(data)
+            self._write_transport(data)
         else:
             view, was_idle = memoryview(data), not self._backlog
             starts = range(0, len(view), _WRITE_BYTES)
@@ -207,8 +209,12 @@ class _Channel(asyncio.BufferedProtocol):
             if not self._backlog or self._is_writing_paused or self._transport.is_closing():
                 return
             self._backlog_size -= len(self._backlog[0])
-            self._transport.write(self._backlog.popleft())
+            self._write_transport(self._backlog.popleft())
         asyncio.get_running_loop().call_soon(self._write_backlog)
+
+    def _write_transport(self, data: bytes | bytearray | memoryview) -> None:
+        PROCESS_TRAFFIC.add_sent_bytes(len(data))
+        self._transport.write(data)
 
     def _deliver_bytes(self, data: bytes | memoryview) -> None:
         assert self.connection is not None

@@ -1,0 +1,26 @@
+"""Counts the bytes that this process writes to and reads from its TLS sockets."""
+
+import struct
+
+COUNTER_LAYOUT = struct.Struct("QQ")
+"""The sent and the received bytes."""
+
+
+class TrafficCounter:
+    """Excludes the headers of TLS, TCP and IP. Only the event loop's thread may add to it."""
+
+    def __init__(self) -> None:
+        self.set_buffer(memoryview(bytearray(COUNTER_LAYOUT.size)))
+
+    def set_buffer(self, buffer: memoryview) -> None:
+        """Continue from the counts in `buffer`, which another process may read."""
+        self._counts = buffer.cast("Q")
+
+    def add_sent_bytes(self, byte_count: int) -> None:
+        self._counts[0] += byte_count
+
+    def add_received_bytes(self, byte_count: int) -> None:
+        self._counts[1] += byte_count
+
+
+PROCESS_TRAFFIC = TrafficCounter()
