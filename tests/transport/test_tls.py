@@ -264,21 +264,21 @@ def test_pacing_rate_reaches_the_socket_and_is_ignored_after_a_close(run_with_se
     run_with_server(run_test)
 
 
-def test_connect_tries_the_next_address_while_the_first_is_silent(run_with_server):
+def test_connect_tries_the_next_address_while_the_first_is_silent(run_with_server, monkeypatch):
     async def run_test(server):
-        loop, (_, port) = asyncio.get_running_loop(), parse_address(server.listener.address)
-        resolve_address = loop.getaddrinfo
+        _, port = parse_address(server.listener.address)
+        resolve_address = socket.getaddrinfo
 
-        async def resolve_name(host, requested_port, **options):
+        def resolve_name(host, requested_port, **options):
             ports = [silent.getsockname()[1], port] if host == "localhost" else [requested_port]
-            return [(await resolve_address("127.0.0.1", each, **options))[0] for each in ports]
+            return [resolve_address("127.0.0.1", each, **options)[0] for each in ports]
 
         # Linux drops further connection requests while the backlog is full.
         with (
             socket.create_server(("127.0.0.1", 0), backlog=0) as silent,
             socket.create_connection(silent.getsockname()),
         ):
-            loop.getaddrinfo = resolve_name
+            monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
             connection = await TlsNetwork(OPERATOR, None).connect(f"localhost:{port}", "verifier-0")
         await connection.call(Hello(1), Challenge)
 

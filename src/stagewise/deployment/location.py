@@ -22,6 +22,7 @@ from blake3 import blake3
 from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.etcd_log import EtcdLog
 from stagewise.transport.peers import parse_address
+from stagewise.transport.resolver import resolve_host
 
 IpAddress = ipaddress.IPv4Address | ipaddress.IPv6Address
 
@@ -58,26 +59,23 @@ class SystemLocator:
         # An endpoint can be a proxy, and the run file need not list every member.
         member_urls = await self._etcd.list_member_urls()
         endpoints, members = await asyncio.gather(
-            asyncio.to_thread(_resolve_urls, self._etcd.endpoints),
-            asyncio.to_thread(_resolve_urls, member_urls),
+            _resolve_urls(self._etcd.endpoints), _resolve_urls(member_urls)
         )
         # A member advertises `localhost` by default, which is the machine of its endpoint.
         return _format_addresses(endpoints | (members - {LOCALHOST}))
 
 
-def _resolve_urls(urls: Iterable[str]) -> set[IpAddress]:
+async def _resolve_urls(urls: Iterable[str]) -> set[IpAddress]:
     hosts = {urlsplit(url).hostname or "" for url in urls}
-    return {address for host in hosts for address in _resolve_host(host)}
-
-
-def _resolve_host(host: str) -> set[IpAddress]:
-    results = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
-    return {_parse_ip_address(str(socket_address[0])) for *_, socket_address in results}
+    answers = await asyncio.gather(*(resolve_host(host, 0) for host in hosts))
+    return {_parse_ip_address(address[0]) for answer in answers for *_, address in answer}
 
 
 def _resolve_optional_host(host: str) -> set[IpAddress]:
+    """Blocks, so it is only for the start of a node."""
     with contextlib.suppress(socket.gaierror):
-        return _resolve_host(host)
+        answer = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+        return {_parse_ip_address(str(address[0])) for *_, address in answer}
     return set()
 
 

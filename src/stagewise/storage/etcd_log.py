@@ -20,6 +20,7 @@ import msgspec
 from stagewise.config import ClusterConfig
 from stagewise.storage.errors import StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT
+from stagewise.transport.http_resolver import HttpResolver
 
 MAX_TIMEOUT_DOUBLINGS = 3
 MIN_UPLOAD_BYTES_PER_SECOND = 32_000
@@ -187,7 +188,11 @@ class EtcdLog:
 
     async def _post_to_endpoint(self, url: str, body: bytes) -> bytes:
         if self._session is None:
-            self._session = aiohttp.ClientSession(headers=_HEADERS, timeout=aiohttp.ClientTimeout())
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(resolver=HttpResolver()),
+                headers=_HEADERS,
+                timeout=aiohttp.ClientTimeout(),
+            )
         seconds, chunks = self._base_timeout_seconds * 2**self._timeout_doublings, []
         async with (
             asyncio.timeout(seconds + len(body) / MIN_UPLOAD_BYTES_PER_SECOND) as timeout,

@@ -27,6 +27,8 @@ from stagewise.transport.connection import Connection
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import ClosedTransport, Link, ShapedStream
 from stagewise.transport.peers import parse_address
+from stagewise.transport.resolver import resolve_host
+from stagewise.transport.server_sockets import create_server_sockets
 from stagewise.transport.token_bucket import TokenBucket
 from stagewise.transport.traffic import PROCESS_TRAFFIC
 
@@ -235,15 +237,12 @@ class TlsListener:
     def __init__(
         self,
         address: str,
+        servers: list[socket.socket],
         context: ssl.SSLContext,
         link: Link | None,
         accept: Callable[[Connection], None],
     ) -> None:
-        host, port = parse_address(address)
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self._socket = socket.create_server((host, port), family=family, backlog=4096)
-        self._socket.setblocking(False)
-        self.address = f"{address.rpartition(':')[0]}:{self._socket.getsockname()[1]}"
+        self.address = f"{address.rpartition(':')[0]}:{servers[0].getsockname()[1]}"
         self.max_anonymous_count = min(MAX_ANONYMOUS_CONNECTIONS, raise_open_file_limit() // 2)
         self._context = context
         self._link = link
@@ -254,18 +253,23 @@ class TlsListener:
         self._get_handshake_bucket = functools.lru_cache(MAX_ANONYMOUS_CONNECTIONS)(
             lambda source: TokenBucket(MAX_HANDSHAKE_BURST_COUNT, MAX_HANDSHAKES_PER_SECOND)
         )
-        self._task = asyncio.create_task(self._accept_sockets())
-        self._task.add_done_callback(lambda _: self._socket.close())
+        self._tasks = list(map(self._start_accepting, servers))
 
     def close(self) -> None:
-        self._task.cancel()
+        for task in self._tasks:
+            task.cancel()
         for channel in list(self._channels):
             self._drop_channel(channel, "the node is shutting down")
 
-    async def _accept_sockets(self) -> None:
+    def _start_accepting(self, server: socket.socket) -> asyncio.Task[None]:
+        task = asyncio.create_task(self._accept_sockets(server))
+        task.add_done_callback(lambda _: server.close())
+        return task
+
+    async def _accept_sockets(self, server: socket.socket) -> None:
         while True:
             try:
-                accepted, (source, *_) = await self._loop.sock_accept(self._socket)
+                accepted, (source, *_) = await self._loop.sock_accept(server)
             except OSError as error:
                 logger.warning("Cannot accept a connection on %s: %s", self.address, error)
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
@@ -339,7 +343,8 @@ class TlsNetwork:
         if not isinstance(self._identity, Credentials):
             raise ValueError("only a node with credentials can listen")
         context = create_tls_context(self._identity, is_server=True)
-        return TlsListener(address, context, self._link, accept)
+        servers = create_server_sockets(await resolve_host(*parse_address(address)))
+        return TlsListener(address, servers, context, self._link, accept)
 
     async def connect(self, address: str, peer_name: str) -> Connection:
         channel = _Channel(self._link)
@@ -356,6 +361,8 @@ class TlsNetwork:
             cause = str(error) or type(error).__name__
             if isinstance(error, ssl.SSLCertVerificationError):
                 cause = f"it is another node or belongs to another run ({error.verify_message})"
+            elif isinstance(error, socket.gaierror):
+                cause = f"its name cannot be resolved ({error.strerror})"
             elif isinstance(error, ConnectionError) and error.errno:
                 cause = os.strerror(error.errno)
             raise ConnectionError(f"cannot connect to {peer_name} at {address}: {cause}") from None
@@ -365,5 +372,5 @@ class TlsNetwork:
 
 async def _connect_socket(host: str, port: int) -> socket.socket:
     """uvloop tries the addresses of a name in sequence, so a silent one would hide the others."""
-    addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    addresses = await resolve_host(host, port)
     return await start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS)
