@@ -35,5 +35,5 @@ def command(run_directory: RunDirectory, worker_id: int, reason: str) -> None:
     if worker_id not in state.evictions:
         raise click.ClickException(f"a replaced leader answered. {advice}")
     store_exclusions(run_directory, state)
-    worker = state.workers[worker_id]
-    click.echo(f"Its name is {worker.name!r}, and its invitation {worker.invitation_id}.")
+    worker, name = state.workers[worker_id], state.get_worker_name(worker_id)
+    click.echo(f"Its name is {name!r}, and its invitation {worker.invitation_id}.")

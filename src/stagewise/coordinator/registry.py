@@ -13,11 +13,13 @@ from stagewise.coordinator.enrolment import (
     list_unpinned_workers,
 )
 from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
+from stagewise.coordinator.renaming import RenameLimiter
 from stagewise.coordinator.strikes import has_later_strike
 from stagewise.protocol.records import (
     Enrolment,
     InvitationBinding,
     Rebalance,
+    Renaming,
     Unpinning,
     WorkerMove,
 )
@@ -41,6 +43,7 @@ class WorkerRegistry:
         self._generator = generator
         self._list_stage_reports = list_stage_reports
         self._census = WorkerCensus()
+        self._rename_limiter = RenameLimiter()
         self.has_due_moves = False
 
     def update_census(self, config: RunConfig) -> None:
@@ -60,6 +63,8 @@ class WorkerRegistry:
                 await self._ledger.append(Enrolment(identities))
         if worker_ids := bind_invitations(applications, state):
             await self._ledger.append(InvitationBinding(worker_ids))
+        if names := self._rename_limiter.take_names(applications, state):
+            await self._ledger.append(Renaming(names))
         if unpinned_ids := list_unpinned_workers(applications, state):
             await self._ledger.append(Unpinning(unpinned_ids))
 

@@ -101,7 +101,7 @@ def _create_worker_status(
     state: WorkerState = "evicted" if eviction else report.state if report else "offline"
     return WorkerStatus(
         worker_id=worker_id,
-        name=identity.name,
+        name=ledger.get_worker_name(worker_id),
         stage_index=identity.stage_index,
         state=state,
         committed_step_count=ledger.committed_step_counts[worker_id],

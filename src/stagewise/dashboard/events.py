@@ -14,6 +14,7 @@ from stagewise.protocol.records import (
     Rebalance,
     Record,
     Refusal,
+    Renaming,
     Revocation,
     SnapshotAdoption,
     SnapshotRelease,
@@ -91,6 +92,8 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
             return [{"snapshot_count": len(record.snapshots)}]
         case InvitationBinding():
             return [{"worker_id": worker_id} for worker_id in record.worker_ids.values()]
+        case Renaming():
+            return [{"worker_id": key, "name": name} for key, name in record.names.items()]
         case Revocation():
             return [{"invitation_count": len(record.invitation_ids)}]
         case Rebalance():

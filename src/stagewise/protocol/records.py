@@ -64,7 +64,7 @@ class WorkerIdentity(msgspec.Struct, frozen=True):
     public_key: bytes
     invitation_id: str
     name: str
-    """Chosen by the volunteer; untrusted text."""
+    """Untrusted text, as of the enrolment. `LedgerState.get_worker_name` has the current name."""
     is_pinned: bool = True
     """Whether its invitation names a stage. Release 0.3.0 did not record it: see `Unpinning`."""
 
@@ -264,6 +264,13 @@ class InvitationBinding(Record, frozen=True):
     """By invitation ID."""
 
 
+class Renaming(Record, frozen=True):
+    """Enrolled workers joined under other names."""
+
+    names: dict[int, str]
+    """By worker ID; untrusted text."""
+
+
 class Unpinning(Record, frozen=True):
     """Workers of release 0.3.0 presented their invitations again, and these name no stage."""
 
@@ -424,6 +431,7 @@ AnyRecord = (
     | Commit
     | Refusal
     | InvitationBinding
+    | Renaming
     | Unpinning
     | Revocation
     | Restore

@@ -94,6 +94,8 @@ class LedgerContents(msgspec.Struct):
     placements: tuple[Placement, ...] = ()
     workers: dict[int, WorkerIdentity] = {}
     workers_by_key: dict[bytes, WorkerIdentity] = {}
+    changed_names: dict[int, str] = {}
+    """By worker ID, the name of its last `Renaming`."""
     used_invitation_ids: set[str] = set()
     """The invitations that admit no new key, including the revoked ones."""
     revoked_invitation_ids: set[str] = set()
@@ -217,6 +219,16 @@ class LedgerContents(msgspec.Struct):
             for worker_id in self.early_departures.get(stage_index, ())
             if self.workers[worker_id].stage_index != stage_index
         }
+
+    def get_worker_name(self, worker_id: int) -> str:
+        return self.changed_names.get(worker_id, self.workers[worker_id].name)
+
+    def is_changed_name(self, public_key: bytes, name: str) -> bool:
+        """Return whether an eligible worker requests a `Renaming`. An empty name requests none."""
+        worker = self.workers_by_key.get(public_key)
+        if worker is None or worker.worker_id in self.evictions:
+            return False
+        return name not in ("", self.get_worker_name(worker.worker_id))
 
     def get_invitation_workers(self) -> dict[str, int]:
         """Return the ID of the worker that used each invitation, by invitation ID."""

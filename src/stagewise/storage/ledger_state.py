@@ -26,6 +26,7 @@ from stagewise.protocol.records import (
     Rebalance,
     Record,
     Refusal,
+    Renaming,
     Restore,
     Revocation,
     Rollback,
@@ -55,6 +56,7 @@ SCHEDULING_RECORDS = (
     Epoch,
     Assignment,
     Rebalance,
+    Renaming,
     Unpinning,
     Refusal,
     Pause,
@@ -112,6 +114,8 @@ class LedgerState(LedgerContents):
             case InvitationBinding():
                 self.bound_invitations.update(record.worker_ids)
                 self.used_invitation_ids.update(record.worker_ids)
+            case Renaming():
+                self.changed_names.update(record.names)
             case Unpinning():
                 for worker_id in record.worker_ids:
                     worker = self.workers[worker_id]

@@ -19,6 +19,7 @@ from stagewise.protocol.records import (
     Rebalance,
     Record,
     Refusal,
+    Renaming,
     Rollback,
     Settings,
     SnapshotAdoption,
@@ -59,6 +60,8 @@ def validate_record(state: LedgerContents, record: Record) -> None:
             validate_settings(state.model, state.settings, record.values)
         case Enrolment():
             _validate_enrolment(state, record)
+        case Renaming():
+            _validate_worker_ids(state, record.names)
         case Unpinning():
             _validate_worker_ids(state, record.worker_ids)
         case Rebalance():

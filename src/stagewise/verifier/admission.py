@@ -77,7 +77,15 @@ class Admissions:
         """The last one that each served worker got."""
         self._lost_owners: dict[int, tuple[int, str, float]] = {}
         self.applications: dict[str, Application] = {}
-        """By invitation ID. The coordinator collects these when it polls."""
+        """By invitation ID, those for which a `Join` waits."""
+        self._admitted_applications: dict[int, Application] = {}
+
+    def list_applications(self) -> list[Application]:
+        """Return what the coordinator has yet to record. No `Join` waits for a changed name."""
+        admitted = map(self._admitted_applications.__getitem__, self.list_admitted_workers())
+        state = self._mirror.state
+        renamed = [item for item in admitted if state.is_changed_name(item.public_key, item.name)]
+        return [*self.applications.values(), *renamed]
 
     def list_admitted_workers(self) -> list[int]:
         return [key for key, connection in self._admitted.items() if not connection.is_closed]
@@ -118,6 +126,12 @@ class Admissions:
             is_served = admission.eviction is None and admission.owner == self._name
             if is_served and not connection.is_closed:
                 self._replace_admitted(identity.worker_id, connection)
+                self._admitted_applications[identity.worker_id] = Application(
+                    identity.public_key,
+                    identity.invitation_id,
+                    identity.stage_index,
+                    _get_printable_name(request),
+                )
                 if request.download_rate is not None:
                     connection.set_pacing_rate(request.download_rate)
                 timer.cancel()
@@ -193,7 +207,7 @@ class Admissions:
 
     async def _redeem_ticket(self, ticket: Ticket, request: Join) -> None:
         """Return once the ledger has the invitation as used by any key, or this key as evicted."""
-        name = "".join(filter(str.isprintable, request.name[:MAX_NAME_LENGTH]))
+        name = _get_printable_name(request)
         application = Application(
             request.public_key, ticket.invitation_id, ticket.stage_index, name
         )
@@ -273,6 +287,10 @@ async def _enforce_rate_limit(bucket: TokenBucket, unit: str) -> None:
         await asyncio.sleep(REFUSAL_DELAY_SECONDS)
         detail = f"this worker exceeds the limit of {bucket.tokens_per_second:g} {unit} a second"
         raise RequestError("unavailable", detail)
+
+
+def _get_printable_name(request: Join) -> str:
+    return "".join(filter(str.isprintable, request.name[:MAX_NAME_LENGTH]))
 
 
 def _is_pending(application: Application, ledger: LedgerState) -> bool:

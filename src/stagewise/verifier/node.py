@@ -300,7 +300,7 @@ class Verifier:
             stages={
                 index: hosted.create_report(poll.activity) for index, hosted in self._stages.items()
             },
-            applications=list(self._admissions.applications.values()),
+            applications=self._admissions.list_applications(),
             peer_silent_seconds=self._prober.get_silent_seconds(),
             is_current=self._mirror.is_current,
             ledger_error=self._mirror.error,
