@@ -11,6 +11,10 @@ import numpy as np
 import pytest
 import torch
 
+from stagewise.codecs import gradient
+from stagewise.codecs.conformance import create_extreme_rows
+from stagewise.codecs.quantizer import GAUSSIAN_STEPS, create_quantizer
+from stagewise.codecs.rotation import create_rotation, expand_block_signs
 from stagewise.exact import cuda_library
 from stagewise.exact.cases import DISTRIBUTIONS, OPERATIONS, Case, run_operation
 from tests.exact.comparison import MIXTURES, assert_matches_reference, draw_case
@@ -59,6 +63,29 @@ def compare_in_interpreter(operation):
             assert_matches_reference(create_backend(CPU), operation, case)
 
 
+def iterate_quantized_uploads(device):
+    """Yield the codes and scales of the fused kernel, and those of the definition."""
+    from stagewise.codecs.quantizer_cuda import create_fused_quantizer
+
+    formats = [(128, 128, bit_count) for bit_count in GAUSSIAN_STEPS]
+    for seed, (size, *code_format) in enumerate([*formats, (128, 64, 1), (8, 8, 2), (72, 40, 1)]):
+        constants = create_quantizer(size, *code_format), create_rotation(size, seed)
+        blocks = create_extreme_rows(np.arange(48, 256), size)
+        signs = expand_block_signs(constants[1], len(blocks), device)
+        yield (
+            create_fused_quantizer(*constants, device)(blocks.to(device), signs),
+            gradient._select_block_quantizer(*constants, CPU)(blocks, signs.cpu()),
+        )
+
+
+def compare_quantized_uploads(device):
+    with np.errstate(all="ignore"):
+        for (codes, scales), (expected_codes, expected_scales) in iterate_quantized_uploads(device):
+            is_finite = expected_scales.isfinite()
+            assert torch.equal(scales.cpu().view(torch.int32), expected_scales.view(torch.int32))
+            assert torch.equal(codes.cpu()[:, is_finite], expected_codes[:, is_finite])
+
+
 @pytest.fixture(scope="module")
 def interpreter_process():
     """Triton reads `TRITON_INTERPRET` when it is imported."""
@@ -83,6 +110,13 @@ def test_kernels_match_the_reference_on_a_gpu(operation):
 @pytest.mark.parametrize("operation", OPERATIONS)
 def test_kernels_match_the_reference_in_the_interpreter(operation, interpreter_process):
     interpreter_process.submit(compare_in_interpreter, operation).result()
+
+
+@requires_triton
+def test_the_upload_kernel_matches_its_definition(interpreter_process):
+    interpreter_process.submit(compare_quantized_uploads, CPU).result()
+    if DEVICE != CPU:
+        compare_quantized_uploads(DEVICE)
 
 
 @requires_triton
@@ -114,6 +148,7 @@ def test_compiled_kernels_are_exact_fit_the_gpu_and_serve_any_batch(capability, 
     monkeypatch.setattr(triton.JITFunction, "__getitem__", create_compiler)
     monkeypatch.setattr("stagewise.exact.cuda.products._is_hopper", lambda _: capability == 90)
 
+    list(iterate_quantized_uploads(CPU))
     assert compile_operations(1) == compile_operations(3) == compile_operations(16)
     assert any(".s32.s8.s8" in kernel.asm["ptx"] for kernel in kernels.values())
     for kernel in kernels.values():
@@ -129,9 +164,3 @@ def test_library_products_match_the_reference(operation, monkeypatch):
     backend = cuda_library.CudaLibraryBackend(DEVICE)
     for seed in range(len(MIXTURES)):
         assert_matches_reference(backend, operation, draw_case(seed))
-
-
-def test_a_product_that_could_overflow_is_refused():
-    backend, rows = cuda_library.CudaLibraryBackend(CPU), torch.ones(1, 2**17)
-    with pytest.raises(ValueError, match="at most 131071 terms, got 131072"):
-        backend.run_linear_forward(rows, backend.prepare_matrix(rows))

@@ -6,6 +6,7 @@ the order [tile, coordinate, block of the tile]. The gradient is padded with zer
 
 import functools
 import math
+from collections.abc import Callable
 
 import numpy as np
 import torch
@@ -20,16 +21,18 @@ from stagewise.codecs.gradient_decoder import (
     create_float_decoder,
     create_integer_decoder,
 )
-from stagewise.codecs.quantizer import GAUSSIAN_STEPS, create_quantizer, quantize_blocks
+from stagewise.codecs.quantizer import GAUSSIAN_STEPS, Quantizer, create_quantizer, quantize_blocks
 from stagewise.codecs.quantizer_kernels import quantize_range
 from stagewise.codecs.rotation import (
     MAX_BLOCK_SIZE,
     RADIX,
     TILE_BLOCK_COUNT,
+    Rotation,
     create_rotation,
     expand_block_signs,
 )
 from stagewise.codecs.scales import MAX_SCALE, ScaleCodec
+from stagewise.exact.selection import select_backend
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_bytes, allocate_floats
 from stagewise.numerics.devices import copy_to_host
@@ -50,6 +53,18 @@ def select_gradient_block_size(layout: StageLayout) -> int:
     """Return the largest size that keeps parameters and embedding rows apart, if there is one."""
     alignment, sizes = compute_alignment(layout), range(MAX_BLOCK_SIZE, 0, -RADIX)
     return next((size for size in sizes if alignment % size == 0), MIN_SUBSAMPLED_BLOCK_SIZE)
+
+
+def _select_block_quantizer(
+    quantizer: Quantizer, rotation: Rotation, device: torch.device
+) -> Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]:
+    """The fused back end is selected only where Triton works."""
+    if device.type == "cuda" and select_backend(device).name == "cuda":
+        from stagewise.codecs.quantizer_cuda import create_fused_quantizer
+
+        return create_fused_quantizer(quantizer, rotation, device)
+    choices = [torch.from_numpy(array).to(device) for array in rotation[1:]]
+    return lambda blocks, signs: quantize_blocks(quantizer, blocks, signs, *choices)
 
 
 class GradientCodec:
@@ -109,13 +124,13 @@ class GradientCodec:
         chunk_block_count = CPU_CHUNK_BLOCK_COUNT if flat.is_cpu else ACCELERATOR_CHUNK_BLOCK_COUNT
         chunk_block_count = min(chunk_block_count, self._packing.block_count)
         block_signs = expand_block_signs(rotation, chunk_block_count, flat.device)
-        pass_signs, angles = (torch.from_numpy(array).to(flat.device) for array in rotation[1:])
+        quantize = _select_block_quantizer(self._quantizer, rotation, flat.device)
         packed_parts, scale_parts = [], []
         for chunk in flat.split(chunk_block_count * size):
             if padding := -len(chunk) % (TILE_BLOCK_COUNT * size):
                 chunk = torch.nn.functional.pad(chunk, (0, padding))
             blocks, signs = chunk.view(-1, size), block_signs[:, : len(chunk) // size]
-            codes, scales = quantize_blocks(self._quantizer, blocks, signs, pass_signs, angles)
+            codes, scales = quantize(blocks, signs)
             tiles = codes.unflatten(1, (-1, TILE_BLOCK_COUNT)).transpose(0, 1)
             packed_parts.append(self._packing.pack_tensor(tiles.flatten()))
             scale_parts.append(scales)

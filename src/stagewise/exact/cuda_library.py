@@ -10,8 +10,6 @@ from torch.nn import functional
 from stagewise.exact.primitives import Quantized, flush_small, quantize_rows
 from stagewise.exact.reference import QuantizedMatrix, ReferenceBackend
 
-MAX_PRODUCT_LENGTH = 2**17 - 1
-"""Up to this length, the dot product of two rows of int8 limbs fits int32."""
 ALIGNMENT = 32
 BAND_VALUE_COUNT = 2**24
 """The size of an operand or a result of one product. It bounds memory and changes no result."""
@@ -42,12 +40,7 @@ class CudaLibraryBackend(ReferenceBackend):
             _add_product(total, quantize_rows(gradient_rows.T), quantize_rows(input_rows.T))
 
 
-def check_product_length(length: int) -> None:
-    if length > MAX_PRODUCT_LENGTH:
-        raise ValueError(f"an int8 product has at most {MAX_PRODUCT_LENGTH} terms, got {length}")
-
-
-def _split_limbs(levels: Tensor) -> Tensor:
+def split_limbs(levels: Tensor) -> Tensor:
     """Return the rows of the high limbs and then those of the low limbs, padded with zeros."""
     row_count, length = levels.shape
     levels = functional.pad(levels.short(), (0, -length % ALIGNMENT, 0, -row_count % ALIGNMENT))
@@ -55,13 +48,12 @@ def _split_limbs(levels: Tensor) -> Tensor:
 
 
 def _add_product(total: Tensor, left: Quantized, right: Quantized) -> None:
-    check_product_length(left.levels.shape[1])
-    left_limbs = _split_limbs(left.levels)
+    left_limbs = split_limbs(left.levels)
     band_size = max(1, BAND_VALUE_COUNT // max(left.levels.shape) // ALIGNMENT) * ALIGNMENT
     for start in range(0, len(right.levels), band_size):
         band = slice(start, start + band_size)
         steps = right.steps[band].T
-        sums = torch._int_mm(left_limbs, _split_limbs(right.levels[band]).T)
+        sums = torch._int_mm(left_limbs, split_limbs(right.levels[band]).T)
         sums = sums.view(2, len(sums) // 2, 2, -1)[:, : len(total), :, : steps.shape[1]]
         upper = torch.add(sums[0, :, 1] + sums[1, :, 0], sums[0, :, 0].long(), alpha=256)
         products = torch.add(sums[1, :, 1], upper, alpha=256).float()

@@ -42,9 +42,9 @@ class _PartialSum(NamedTuple):
 class StageExecutor:
     """The forward pass, input gradient and weight gradient of one stage.
 
-    Weights may be on any device, and weight gradients are on `device`. Other arguments and results
-    are on the CPU. Arguments are kept by reference: the caller must not modify them afterwards.
-    Results belong to the caller. Calls must not overlap.
+    Arguments may be on any device. Those on the CPU are kept by reference: the caller must not
+    modify them afterwards. Results are on `device`, and belong to the caller. Calls must not
+    overlap.
 
     If a pass of a microbatch is not finite, all its values are NaN, and so are those of its later
     passes. Any other weight gradient that is not finite differs between back ends.
@@ -165,11 +165,11 @@ class StageExecutor:
         self._saved.discard_keys(keys)
         self._saved_keys.difference_update(keys)
         if len(self._saved_keys) + len(keys) <= self.max_saved_count:
-            parts = [copy_to_host(self._saved.run_forward(weights, keys, *arguments))]
+            parts = [self._saved.run_forward(weights, keys, *arguments)]
             self._saved_keys.update(keys)
         else:
             ranges = self._partition_keys(keys, len(keys))
-            parts = [copy_to_host(self._run_unsaved_forward(keys[part])) for part in ranges]
+            parts = [self._run_unsaved_forward(keys[part]) for part in ranges]
         self._non_finite_forward_keys.difference_update(keys)
         return _merge_results(parts, keys, self._non_finite_forward_keys)
 
@@ -185,7 +185,7 @@ class StageExecutor:
         for part in self._partition_keys(keys, len(keys)):
             gradient = self._run_backward_part(keys[part], [rows[part] for rows in arguments])
             if gradient is not None:
-                parts.append(copy_to_host(gradient))
+                parts.append(gradient)
         self._non_finite_backward_keys.difference_update(keys)
         self._non_finite_backward_keys.update(self._non_finite_forward_keys.intersection(keys))
         return _merge_results(parts, keys, self._non_finite_backward_keys) if parts else None
@@ -276,11 +276,12 @@ class StageExecutor:
     def _check_rows(self, name: str, tensor: Tensor | None, keys: Sequence[int]) -> Tensor:
         model = self.layout.model
         shape = (len(keys), model.sequence_length, model.hidden_size)
-        return _check_shape(name, tensor, shape).float()
+        return copy_to_host(_check_shape(name, tensor, shape)).float()
 
     def _check_token_ids(self, name: str, tensor: Tensor | None, keys: Sequence[int]) -> Tensor:
         model = self.layout.model
-        token_ids = _check_shape(name, tensor, (len(keys), model.sequence_length)).long()
+        shape = (len(keys), model.sequence_length)
+        token_ids = copy_to_host(_check_shape(name, tensor, shape)).long()
         if token_ids.numpy().view(np.uint64).max() >= model.vocabulary_size:
             raise ValueError(f"{name} must be token ids in [0, {model.vocabulary_size})")
         return token_ids
@@ -296,7 +297,8 @@ def _check_shape(name: str, tensor: Tensor | None, shape: tuple[int, ...]) -> Te
 def _merge_results(parts: list[Tensor], keys: Sequence[int], non_finite_keys: set[int]) -> Tensor:
     """Add each key with a non-finite value to `non_finite_keys`, and fill all those with NaN."""
     results = parts[0] if len(parts) == 1 else torch.cat(parts)
-    are_finite = np.isfinite(results.numpy()).reshape(len(keys), -1).all(1).tolist()
+    is_value_finite = np.isfinite(results.numpy()) if results.is_cpu else results.isfinite()
+    are_finite = is_value_finite.reshape(len(keys), -1).all(1).tolist()
     for index, (key, is_finite) in enumerate(zip(keys, are_finite, strict=True)):
         if not is_finite or key in non_finite_keys:
             non_finite_keys.add(key)

@@ -57,14 +57,14 @@ def find_peak_bits(values: Tile, axis: tl.constexpr) -> Tile:
 
 
 @triton.jit
-def _get_exponents(bits: Tile) -> Tile:
+def get_exponents(bits: Tile) -> Tile:
     return (bits >> 23) - 126
 
 
 @triton.jit
 def select_bound_exponents(peak_bits: Tile) -> tuple[Tile, Tile]:
     """Return the exponent of the unit of each row's bounds, and whether the row is invalid."""
-    exponents = _get_exponents(peak_bits + (1 << 17))
+    exponents = get_exponents(peak_bits + (1 << 17))
     clamped = tl.minimum(tl.maximum(exponents, -MAX_EXPONENT), MAX_EXPONENT)
     return clamped - BOUND_BITS, exponents > MAX_EXPONENT
 
@@ -80,9 +80,16 @@ def select_steps(
     exponents: Tile, is_invalid: Tile, energies: Tile, energy_bits: Scalar
 ) -> tuple[Tile, Tile]:
     """Return the step of each row of a product's operand, and its inverse."""
-    shifts = (energy_bits - _get_exponents(get_bits(energies))) >> 1
+    shifts = (energy_bits - get_exponents(get_bits(energies))) >> 1
     exponents -= tl.minimum(tl.maximum(shifts, 0), MAX_SHIFT)
     return _create_steps(exponents, is_invalid), create_power_of_two(-exponents)
+
+
+@triton.jit
+def round_to_integers(values: Tile) -> Tile:
+    """Round half to even. The result is float32."""
+    offsets = tl.where(values < 0, -(2.0**23), 2.0**23)
+    return tl.where(tl.abs(values) < 2.0**23, values + offsets - offsets, values)
 
 
 @triton.jit
@@ -103,22 +110,27 @@ def quantize_tile(values: Tile) -> QuantizedTile:
 
 
 @triton.jit
-def multiply_tiles(left: QuantizedTile, right: QuantizedTile) -> Tile:
-    """Return `left @ right.T` for rows of at most one segment."""
+def multiply_levels(left: QuantizedTile, right: QuantizedTile) -> Tile:
+    """Return `left @ right.T` without the steps. It must fit int32."""
     right_high, right_low = tl.trans(right[0]), tl.trans(right[1])
     upper = tl.dot(left[0], right_high, out_dtype=tl.int32) << 8
     upper = tl.dot(left[0], right_low, upper, out_dtype=tl.int32)
     upper = tl.dot(left[1], right_high, upper, out_dtype=tl.int32)
     # `upper << 8` alone can overflow, and the matrix units would saturate a sum that starts there.
     lower = tl.dot(left[1], right_low, out_dtype=tl.int32)
-    sums = ((upper + (lower >> 8)) << 8) | (lower & 255)
-    return sums.to(tl.float32) * left[2][:, None] * right[2][None, :]
+    return ((upper + (lower >> 8)) << 8) | (lower & 255)
+
+
+@triton.jit
+def multiply_tiles(left: QuantizedTile, right: QuantizedTile) -> Tile:
+    """Return `left @ right.T` for rows of at most one segment."""
+    return multiply_levels(left, right).to(tl.float32) * left[2][:, None] * right[2][None, :]
 
 
 @triton.jit
 def select_sum_steps(peak_bits: Tile) -> tuple[Tile, Tile]:
     """Return the step of each row of summands, and its inverse."""
-    exponents = _get_exponents(peak_bits)
+    exponents = get_exponents(peak_bits)
     clamped = tl.minimum(tl.maximum(exponents, MIN_SUM_EXPONENT), MAX_SUM_EXPONENT) - SUM_BITS
     return _create_steps(clamped, exponents > MAX_SUM_EXPONENT), create_power_of_two(-clamped)
 
@@ -126,9 +138,7 @@ def select_sum_steps(peak_bits: Tile) -> tuple[Tile, Tile]:
 @triton.jit
 def sum_rounded(values: Tile, axis: tl.constexpr) -> Tile:
     """Return the integer sum of the rounded `values`, without those of an invalid magnitude."""
-    offsets = tl.where(values < 0, -(2.0**23), 2.0**23)
-    levels = tl.where(tl.abs(values) < 2.0**23, values + offsets - offsets, values)
-    levels = tl.where(tl.abs(levels) <= SUM_SCALE, levels, 0.0).to(tl.int32)
+    levels = tl.where(tl.abs(values) <= SUM_SCALE, round_to_integers(values), 0.0).to(tl.int32)
     if values.shape[axis] > MAX_INT32_SUM_LENGTH:
         levels = levels.to(tl.int64)
     return tl.sum(levels, axis)

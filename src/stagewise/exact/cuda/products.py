@@ -18,7 +18,6 @@ from stagewise.exact.cuda.launch import (
 )
 from stagewise.exact.cuda.primitives import flush_small
 from stagewise.exact.cuda.quantization import Limbs
-from stagewise.exact.cuda_library import check_product_length
 
 BAND_TILE_COUNT = tl.constexpr(8)
 """Consecutive programs cover this many rows of tiles, so that they share operands in the cache."""
@@ -138,7 +137,6 @@ def _add_products_kernel(
 def _launch_product(
     kernel: object, tiling: Tiling, result: Tensor, argument: object, left: Limbs, right: Limbs
 ) -> None:
-    check_product_length(left.high.shape[1])
     tile_counts = map(divide_rounding_up, result.shape, tiling)
     launch_kernel(
         kernel,
