@@ -84,6 +84,8 @@ def map_index_ranges(
 
 def map_row_ranges(function: Callable[..., Result], *arrays: np.ndarray) -> list[Result]:
     """Call `function` on views of corresponding rows of `arrays`, possibly on several threads."""
+    if arrays[0].size < PARALLEL_MIN_ELEMENTS:
+        return [function(*arrays)]
     return map_index_ranges(
         lambda start, stop: function(*(array[start:stop] for array in arrays)),
         len(arrays[0]),

@@ -93,7 +93,9 @@ class CpuBackend:
         output_size, input_size = matrix.shape
         _check_shape("inputs", inputs, len(inputs), input_size)
         left = _quantize_rows(inputs, _NO_VECTOR, ENERGY_BITS)
-        return _multiply(left, matrix.row_panels, (len(inputs), output_size), input_size, residual)
+        return _multiply_panels(
+            left, matrix.row_panels, (len(inputs), output_size), input_size, residual
+        )
 
     def run_linear_backward(
         self, gradient: np.ndarray, matrix: _PackedMatrix, residual: np.ndarray | None = None
@@ -101,7 +103,7 @@ class CpuBackend:
         output_size, input_size = matrix.shape
         _check_shape("gradient", gradient, len(gradient), output_size)
         left = _quantize_rows(gradient, matrix.relative_steps, matrix.gradient_energy_bits)
-        return _multiply(
+        return _multiply_panels(
             left, matrix.column_panels, (len(gradient), input_size), output_size, residual
         )
 
@@ -113,7 +115,7 @@ class CpuBackend:
         _check_shape("inputs", inputs, len(gradient), total.shape[1])
         left = _quantize_columns(gradient, sequence_count)
         right = _quantize_columns(inputs, sequence_count)
-        _add_products(total, left, right, token_count, sequence_count, True)
+        _compute_products(total, _NO_ROWS, left, right, token_count, sequence_count, True)
 
     def add_vector_gradient(self, total: np.ndarray, gradients: np.ndarray) -> None:
         _check_shape("total", total, gradients.shape[1])
@@ -140,10 +142,7 @@ class CpuBackend:
         hidden = saved.pop()
         _check_shape("gain", gain, hidden.shape[1])
         _check_shape("gradient", gradient, *hidden.shape)
-        if residual is None:
-            residual = _NO_ROWS
-        else:
-            _check_shape("residual", residual, *hidden.shape)
+        residual = _check_residual(residual, hidden.shape)
         results = allocate_matrix(*hidden.shape), allocate_matrix(sequence_count, len(gain))
         kernel = partial(
             rows.differentiate_norm, *results, gradient, hidden, residual, gain, epsilon
@@ -185,7 +184,7 @@ class CpuBackend:
         _check_shape("labels", labels, len(logits))
         result = allocate_matrix(len(logits), losses.INITIAL_STATISTICS.size)
         result[:] = losses.INITIAL_STATISTICS if statistics is None else statistics
-        map_row_ranges(partial(losses.extend_statistics, first_label), result, logits, labels)
+        map_row_ranges(partial(losses.extend_statistics, first_label), logits, labels, result)
         return result
 
     def compute_losses(self, statistics: np.ndarray) -> np.ndarray:
@@ -213,6 +212,14 @@ def _check_shape(name: str, array: np.ndarray, *shape: int) -> None:
         raise ValueError(f"{name} must have shape {shape}, got {array.shape}")
 
 
+def _check_residual(residual: np.ndarray | None, shape: tuple[int, ...]) -> np.ndarray:
+    """Return the kernel's argument for `residual`."""
+    if residual is None:
+        return _NO_ROWS
+    _check_shape("residual", residual, *shape)
+    return residual
+
+
 def _quantize_rows(values: np.ndarray, factors: np.ndarray, energy_bits: int) -> np.ndarray:
     row_count, width = values.shape
     panels = allocate_matrix(*get_panels_shape(1, row_count, width))
@@ -229,33 +236,30 @@ def _quantize_columns(values: np.ndarray, sequence_count: int) -> np.ndarray:
     return panels
 
 
-def _add_products(
+def _compute_products(
     output: np.ndarray,
+    residual: np.ndarray,
     left: np.ndarray,
     right: np.ndarray,
     term_count: int,
     operand_count: int,
     accumulates: bool,
 ) -> None:
-    kernel = partial(
-        products.multiply_column_range, output, left, right, term_count, operand_count, accumulates
-    )
+    operands = (output, residual, left, right, term_count, operand_count, accumulates)
+    kernel = partial(products.multiply_column_range, *operands)
     column_cost = len(output) * term_count * operand_count // _PRODUCTS_PER_ELEMENT
-    map_index_ranges(kernel, output.shape[1], column_cost, products.MAX_BLOCK_WIDTH)
+    map_index_ranges(kernel, output.shape[1], column_cost, products.BLOCK_WIDTH)
 
 
-def _multiply(
+def _multiply_panels(
     left: np.ndarray,
     right: np.ndarray,
     shape: tuple[int, int],
     term_count: int,
     residual: np.ndarray | None,
 ) -> np.ndarray:
-    output = allocate_matrix(*shape)
-    if residual is not None:
-        _check_shape("residual", residual, *shape)
-        map_row_ranges(products.flush_rows, output, residual)
-    _add_products(output, left, right, term_count, 1, residual is not None)
+    output, addend = allocate_matrix(*shape), _check_residual(residual, shape)
+    _compute_products(output, addend, left, right, term_count, 1, residual is not None)
     return output
 
 

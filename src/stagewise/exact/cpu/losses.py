@@ -37,7 +37,7 @@ INITIAL_STATISTICS = np.array([[-np.inf, 0, 0, 0, 0]], np.float32)
 
 @compile_kernel()
 def extend_statistics(
-    first_label: int, statistics: np.ndarray, logits: np.ndarray, labels: np.ndarray
+    first_label: int, logits: np.ndarray, labels: np.ndarray, statistics: np.ndarray
 ) -> None:
     row_count, width = logits.shape
     buffers = allocate_padded(width, LANE_COUNT), allocate_padded(LANE_COUNT, LANE_COUNT)

@@ -22,6 +22,7 @@ from stagewise.numerics.vectors import (
     LANE_COUNT,
     define_intrinsic,
     emit_load,
+    emit_prefetch,
     emit_store,
     emit_transposition,
 )
@@ -147,11 +148,22 @@ def store_masked(builder: ir.IRBuilder, matrix: Any, row: Any, column: Any, valu
     emit_store(builder, emit_pointer(builder, matrix, row, column, FLOATS.element), count, value)
 
 
+@define_operation(types.none(*_INDICES))
+def prefetch_vector(builder: ir.IRBuilder, matrix: Any, row: Any, column: Any) -> None:
+    """Start to load a vector into the L2 cache. The indices may be out of bounds."""
+    emit_prefetch(builder, emit_pointer(builder, matrix, row, column, FLOATS))
+
+
 @define_operation(types.none(MATRIX, MATRIX, types.intp))
 def _transpose_block(builder: ir.IRBuilder, strip: Any, source: Any, column: Any) -> None:
     last_row = builder.sub(builder.extract_value(source, 2), create_index(1))
     rows = (_emit_min(builder, create_index(row), last_row) for row in range(LANE_COUNT))
-    pointers = (emit_pointer(builder, source, row, column, FLOATS) for row in rows)
+    pointers = [emit_pointer(builder, source, row, column, FLOATS) for row in rows]
+    next_rows = builder.mul(builder.extract_value(source, 1), create_index(LANE_COUNT))
+    for pointer in pointers:
+        emit_prefetch(
+            builder, builder.gep(builder.bitcast(pointer, cgutils.voidptr_t), [next_rows])
+        )
     vectors = emit_transposition(builder, [builder.load(item, align=1) for item in pointers])
     for offset, vector in enumerate(vectors):
         row = builder.add(column, create_index(offset))
@@ -174,17 +186,6 @@ def transpose_rows(strip: Matrix, source: Matrix) -> Matrix:
             value = load_scalar(source, min(row, source.row_count - 1), column)
             store_scalar(strip, column, row, value)
     return slice_rows(strip, 0, width)
-
-
-@compile_helper
-def copy_matrix(target: Matrix, source: Matrix, accumulates: bool) -> None:
-    """Assign or add `source`, extended with columns of zeros, to `target`."""
-    for column in range(0, target.column_count, LANE_COUNT):
-        for row in range(source.row_count):
-            values = load_masked(source, row, column)
-            if accumulates:
-                values += load_masked(target, row, column)
-            store_masked(target, row, column, values)
 
 
 @compile_kernel()

@@ -3,6 +3,7 @@
 import numpy as np
 
 from stagewise.exact.cpu.matrices import (
+    ELEMENT_BYTES,
     VECTOR_BYTES,
     Matrix,
     allocate_padded,
@@ -28,17 +29,19 @@ from stagewise.exact.cpu.tiles import (
     multiply_tile,
 )
 from stagewise.exact.cpu.vectors import broadcast_integer, view_as_floats, view_as_integers
+from stagewise.exact.primitives import SEGMENT_SIZE
 from stagewise.jit import compile_helper, compile_kernel, inline_helper
 from stagewise.numerics.vectors import LANE_COUNT
 
-BLOCK_ROW_COUNT, MAX_BLOCK_WIDTH = 256, 128
+BLOCK_ROW_COUNT, BLOCK_WIDTH = 256, 128
 """A block of the output, its wide sums and one segment of its operands fit the L2 cache."""
 
 
 @inline_helper
-def allocate_sums(row_count: int, column_count: int) -> object:
+def allocate_sums(row_count: int, column_count: int, term_count: int) -> np.ndarray:
     """Return the scratch memory of `multiply_block`: one tile, and two rows for each wide sum."""
-    return allocate_padded(TILE_ROW_COUNT + 2 * row_count, column_count)
+    wide_count = row_count if term_count > SEGMENT_SIZE else 0
+    return allocate_padded(TILE_ROW_COUNT + 2 * wide_count, max(column_count, TILE_WIDTH))
 
 
 @inline_helper
@@ -78,13 +81,18 @@ def multiply_block(
     """Assign or add `left @ right.T` to `output`, whose shape selects the rows of the operands.
 
     Weights are rarely in the cache, so the tiles prefetch the next segment of `right`, or the first
-    segment of the panels that follow.
+    segment of the panels that follow. If there are none, they prefetch the next rows of `output`.
     """
     pair_count = (term_count + 1) >> 1
     right = slice_rows(right, 0, -(-output.column_count // LANE_COUNT))
     prefetch_step = -(
         -VECTOR_BYTES // max(1, output.row_count // (TILE_ROW_COUNT * TILE_PANEL_COUNT))
     )
+    prefetches_output = (
+        term_count <= SEGMENT_SIZE and output.stride_bytes == output.column_count * ELEMENT_BYTES
+    )
+    if prefetches_output:
+        prefetch_step = TILE_ROW_COUNT * TILE_WIDTH * ELEMENT_BYTES // pair_count
     for start in range(0, pair_count, SEGMENT_PAIR_COUNT):
         count = min(SEGMENT_PAIR_COUNT, pair_count - start)
         is_last = start + count == pair_count
@@ -105,8 +113,12 @@ def multiply_block(
                 tile, mode = sums, STORE_INTEGERS
                 if is_whole and count == pair_count:
                     tile, mode = target, ACCUMULATE if accumulates else ASSIGN
-                prefetch = panels.address + offset, prefetch_step
-                multiply_tile(tile, lanes, panels, start, count, mode, prefetch)
+                address = panels.address + offset
+                if prefetches_output:
+                    address = rows.address + TILE_ROW_COUNT * (
+                        rows.stride_bytes + column * ELEMENT_BYTES
+                    )
+                multiply_tile(tile, lanes, panels, start, count, mode, (address, prefetch_step))
                 if mode == STORE_INTEGERS:
                     wide_sums = slice_rows(sums, TILE_ROW_COUNT + 2 * row, 2 * TILE_ROW_COUNT)
                     wide_sums = slice_columns(wide_sums, column, TILE_WIDTH)
@@ -118,6 +130,7 @@ def multiply_block(
 @compile_kernel()
 def multiply_column_range(
     output: np.ndarray,
+    residual: np.ndarray,
     left: np.ndarray,
     right: np.ndarray,
     term_count: int,
@@ -126,19 +139,29 @@ def multiply_column_range(
     start: int,
     stop: int,
 ) -> None:
-    """Assign one product to `output[:, start:stop]`, or add `operand_count` products in order."""
-    row_count, left_count, right_count = (
-        len(output),
-        len(left) // operand_count,
-        len(right) // operand_count,
-    )
+    """Assign one product to `output[:, start:stop]`, or add `operand_count` products in order.
+
+    Unless `residual` is empty, its flushed values replace those of `output` first.
+    """
+    row_count, column_count = output.shape
+    left_count, right_count = len(left) // operand_count, len(right) // operand_count
     # With few rows, narrow blocks leave less of `right` that no earlier block has prefetched.
-    width = min(MAX_BLOCK_WIDTH, row_count + -row_count % TILE_WIDTH)
-    sums = allocate_sums(min(row_count, BLOCK_ROW_COUNT), width)
+    height, width = BLOCK_ROW_COUNT, min(BLOCK_WIDTH, row_count + -row_count % TILE_WIDTH)
+    sums = allocate_sums(min(row_count, height), width, term_count)
+    if (
+        term_count <= min(row_count, SEGMENT_SIZE)
+        and term_count * column_count <= SEGMENT_SIZE * BLOCK_WIDTH
+    ):
+        # `output` is the large operand, so it is visited in row order.
+        height, width = 2 * LANE_COUNT, column_count
     columns = slice_columns(view_array(output), 0, stop)
-    for row in range(0, row_count, BLOCK_ROW_COUNT):
+    for row in range(0, row_count, height):
         for column in range(start, stop, width):
-            block = slice_columns(slice_rows(columns, row, BLOCK_ROW_COUNT), column, width)
+            block = slice_columns(slice_rows(columns, row, height), column, width)
+            for index in range(block.row_count if len(residual) else 0):
+                for offset in range(0, block.column_count, LANE_COUNT):
+                    values = load_masked(view_array(residual), row + index, column + offset)
+                    store_masked(block, index, offset, flush_small(values))
             for index in range(operand_count):
                 left_panels = slice_rows(
                     view_array(left), index * left_count + row // LANE_COUNT, left_count
@@ -150,11 +173,3 @@ def multiply_column_range(
                     block, left_panels, right_panels, term_count, accumulates, view_array(sums)
                 )
     keep_alive(sums)
-
-
-@compile_kernel()
-def flush_rows(output: np.ndarray, values: np.ndarray) -> None:
-    for row in range(len(values)):
-        for column in range(0, values.shape[1], LANE_COUNT):
-            vector = flush_small(load_masked(view_array(values), row, column))
-            store_masked(view_array(output), row, column, vector)

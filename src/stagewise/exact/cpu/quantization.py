@@ -10,10 +10,11 @@ from numba.extending import register_jitable
 from stagewise.exact.cpu.matrices import (
     Matrix,
     allocate_padded,
-    copy_matrix,
     keep_alive,
+    load_masked,
     load_scalar,
     load_vector,
+    prefetch_vector,
     slice_columns,
     slice_rows,
     store_vector,
@@ -102,7 +103,9 @@ def quantize_columns(panels: Matrix, values: Matrix, strip: Matrix, block_size: 
     for row in range(0, values.row_count, block_size):
         block = slice_rows(values, row, block_size)
         for column in range(0, values.column_count, LANE_COUNT):
-            copy_matrix(strip, slice_columns(block, column, LANE_COUNT), False)
+            for term in range(block.row_count):
+                prefetch_vector(block, term, column + 2 * LANE_COUNT)
+                store_vector(strip, term, 0, load_masked(block, term, column))
             quantize_strip(panels, index, slice_rows(strip, 0, block.row_count), ENERGY_BITS)
             index += 1
 

@@ -9,6 +9,7 @@ from stagewise.exact.cpu.matrices import (
     load_masked,
     load_scalar,
     load_vector,
+    prefetch_vector,
     slice_columns,
     slice_rows,
     store_masked,
@@ -128,26 +129,37 @@ def differentiate_norm(
 
 
 @inline_helper
-def _compute_sigmoid(values: Vector) -> Vector:
-    exponentials = compute_exp2(compute_magnitudes(values) * -LOG2_E)
-    return select_if_less(values, 0.0, exponentials, 1.0) * compute_reciprocal(exponentials + 1.0)
+def _compute_sigmoids(sigmoids: Matrix, gates: Matrix, row: int) -> None:
+    """In one loop, the chain of dependent operations would be too long to overlap iterations."""
+    for column in range(0, gates.column_count, LANE_COUNT):
+        magnitudes = compute_magnitudes(flush_small(load_masked(gates, row, column)))
+        store_vector(sigmoids, 0, column, magnitudes * -LOG2_E)
+    for column in range(0, gates.column_count, LANE_COUNT):
+        store_vector(sigmoids, 0, column, compute_exp2(load_vector(sigmoids, 0, column)))
+        prefetch_vector(gates, row + 2, 2 * column)
+        prefetch_vector(gates, row + 2, 2 * column + LANE_COUNT)
+    for column in range(0, gates.column_count, LANE_COUNT):
+        exponentials = load_vector(sigmoids, 0, column)
+        # A gate that is flushed has the exponential 1, so its sign does not matter.
+        numerators = select_if_less(load_masked(gates, row, column), 0.0, exponentials, 1.0)
+        store_vector(sigmoids, 0, column, numerators * compute_reciprocal(exponentials + 1.0))
 
 
 @compile_kernel()
 def run_swiglu(output: np.ndarray, gate_up: np.ndarray, gradient: np.ndarray) -> None:
     """Write the result to `output`, or unless `gradient` is empty, the gradient of `gate_up`."""
     width = gate_up.shape[1] // 2
-    gates, ups = (
-        slice_columns(view_array(gate_up), 0, width),
-        slice_columns(view_array(gate_up), width, width),
-    )
+    sigmoids = allocate_padded(1, width)
+    gates = slice_columns(view_array(gate_up), 0, width)
+    ups = slice_columns(view_array(gate_up), width, width)
     first_half = slice_columns(view_array(output), 0, width)
     second_half = slice_columns(view_array(output), width, width)
     for row in range(len(gate_up)):
+        _compute_sigmoids(view_array(sigmoids), gates, row)
         for column in range(0, width, LANE_COUNT):
             gate = flush_small(load_masked(gates, row, column))
             up = flush_small(load_masked(ups, row, column))
-            sigmoid = _compute_sigmoid(gate)
+            sigmoid = load_vector(view_array(sigmoids), 0, column)
             silu = flush_small(gate * sigmoid)
             if len(gradient):
                 values = flush_small(load_masked(view_array(gradient), row, column))
@@ -156,6 +168,7 @@ def run_swiglu(output: np.ndarray, gate_up: np.ndarray, gradient: np.ndarray) ->
                 store_masked(second_half, row, column, values * silu)
             else:
                 store_masked(first_half, row, column, silu * up)
+    keep_alive(sigmoids)
 
 
 @compile_kernel()
