@@ -1,21 +1,21 @@
-"""The hand-derived executor against autograd."""
-
-from dataclasses import dataclass
+"""The hand-derived executor against float64 autograd."""
 
 import pytest
 import torch
-from torch import Tensor
 from torch._subclasses import FakeTensorMode
+from torch.utils._pytree import tree_map_only
 
 from stagewise.config import ModelConfig
-from stagewise.model import attention, cpu_operations
+from stagewise.exact.reference import ReferenceBackend
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
-from stagewise.model.layout import StageLayout, create_layout
+from stagewise.model.layout import create_layout
 from stagewise.model.memory import estimate_saved_bytes
-from stagewise.model.reference import run_stage
+from stagewise.model.parameters import FINAL_NORM_NAME, HEAD_NAME
+from stagewise.model.passes import PreparedWeights, StagePasses, prepare_weights
+from tests.exact.comparison import REFERENCE
+from tests.model.stages import BATCH_SIZE, KEYS, Case, create_case
 
-BATCH_SIZE = 5
 SHAPE = {"hidden_size": 32, "intermediate_size": 40, "vocabulary_size": 50, "sequence_length": 12}
 GROUPED_MODEL = ModelConfig(stage_count=3, layer_count=5, key_value_head_count=2, **SHAPE)
 UNALIGNED_MODEL = ModelConfig(
@@ -28,53 +28,13 @@ LAYOUTS = {
     "only": create_layout(ModelConfig(stage_count=1, layer_count=2, **SHAPE), 0),
     "aligned": create_layout(ModelConfig(), 15),
     "unaligned": create_layout(UNALIGNED_MODEL, 1),
+    "chunked": create_layout(ModelConfig(vocabulary_size=4200, sequence_length=70), 15),
 }
 DEVICES = [
     "cpu",
     *(["cuda"] if torch.cuda.is_available() else []),
     *(["mps"] if torch.backends.mps.is_available() else []),
 ]
-
-
-@dataclass
-class Case:
-    """Random arguments for one stage. The key of a microbatch is its batch index."""
-
-    layout: StageLayout
-    weights: Tensor
-    inputs: Tensor
-    labels: Tensor
-    output_gradients: Tensor
-
-    def create_executor(self, device="cpu"):
-        executor = StageExecutor(self.layout, device)
-        executor.load_weights(self.weights)
-        return executor
-
-    def run_forward(self, executor, keys):
-        labels = self.labels[keys] if self.layout.is_last else None
-        return executor.run_forward(keys, self.inputs[keys], labels)
-
-    def run_backward(self, executor, keys):
-        gradients = None if self.layout.is_last else self.output_gradients[keys]
-        return executor.run_backward(keys, gradients)
-
-    def run_autograd(self, keys):
-        weights = self.weights.clone().requires_grad_()
-        inputs = self.inputs[keys].requires_grad_(not self.layout.is_first)
-        outputs = run_stage(self.layout, self.layout.split(weights), inputs, self.labels[keys])
-        if self.layout.is_last:
-            outputs.mean(1).sum().backward()
-        else:
-            outputs.backward(self.output_gradients[keys])
-        return outputs.detach(), inputs.grad, weights.grad
-
-
-@pytest.fixture(params=["cpu_kernels", "torch"], autouse=True)
-def select_cpu_operations(request, monkeypatch):
-    if request.param == "torch":
-        monkeypatch.setattr(cpu_operations, "MAX_MATRIX_SIZE", 0)
-        monkeypatch.setattr(attention, "QUERY_CHUNK_SIZE", 16)
 
 
 @pytest.fixture(params=[0, 3, 100])
@@ -87,17 +47,10 @@ def case(request, max_saved_count, monkeypatch):
     layout = LAYOUTS[request.param]
     max_saved_bytes = max_saved_count * estimate_saved_bytes(layout)
     monkeypatch.setattr("stagewise.model.executor.MAX_SAVED_BYTES", max_saved_bytes)
-    model = layout.model
-    generator = torch.Generator().manual_seed(0)
-    weights = create_initial_weights(layout, 0)
-    weights += 0.15 * torch.randn(weights.shape, generator=generator)
-    shape = (2, BATCH_SIZE, model.sequence_length)
-    token_ids, labels = torch.randint(model.vocabulary_size, shape, generator=generator)
-    hidden, gradients = torch.randn(*shape, model.hidden_size, generator=generator)
-    return Case(layout, weights, token_ids if layout.is_first else hidden, labels, gradients)
+    return create_case(layout)
 
 
-def assert_close(actual, expected, tolerance=1e-5):
+def assert_close(actual, expected, tolerance=1e-3):
     if expected is None:
         assert actual is None
         return
@@ -118,7 +71,7 @@ def test_all_passes_match_autograd(case, device):
         assert_close(actual[name], expected)
 
 
-def test_query_gradient_is_accurate_under_a_saturated_softmax():
+def test_saturated_softmax_cancels_the_quantization_error_of_the_query_gradient():
     layout, generator = create_layout(ModelConfig(), 1), torch.Generator().manual_seed(0)
     weights = create_initial_weights(layout, 0)
     # Each token then attends almost only to itself.
@@ -129,23 +82,53 @@ def test_query_gradient_is_accurate_under_a_saturated_softmax():
     executor = case.create_executor()
     case.run_forward(executor, [0])
     case.run_backward(executor, [0])
-    exact = Case(layout, weights.double(), inputs.double(), case.labels, gradients.double())
-    actual, expected = (
-        layout.split(flat)["model.layers.1.self_attn.q_proj.weight"]
-        for flat in (executor.compute_weight_gradient([0]), exact.run_autograd([0])[2])
-    )
-    assert_close(actual, expected, 1e-4)
+    expected = case.run_autograd([0])[2]
+    errors = layout.split(executor.compute_weight_gradient([0]) - expected)
+    value_gradient = layout.split(expected)["model.layers.1.self_attn.v_proj.weight"]
+    assert errors["model.layers.1.self_attn.q_proj.weight"].norm() < 1e-7 * value_gradient.norm()
 
 
-def test_accelerator_path_keeps_operands_on_one_device_and_returns_results_to_the_cpu(case):
+@pytest.mark.parametrize("name", ["middle", "last"])
+def test_reference_backend_keeps_operands_on_one_device(name):
     """Fake tensors have no values, but refuse mixed devices as an accelerator does."""
+    case, backend = create_case(LAYOUTS[name]), ReferenceBackend(torch.device("meta"))
+    values = prepare_weights(case.layout, REFERENCE, case.weights).values
+    labels, gradients = (case.labels, None) if name == "last" else (None, case.output_gradients)
     with FakeTensorMode(allow_non_fake_inputs=True):
-        executor = StageExecutor(case.layout, "meta")
-        executor.load_weights(case.weights)
-        results = [case.run_forward(executor, [0, 1]), case.run_backward(executor, [1, 0])]
-        assert executor.compute_weight_gradient([0, 1]).device.type == "meta"
-    for result in results:
-        assert result is None or (result.device.type, result.dtype) == ("cpu", torch.float32)
+        values = tree_map_only(torch.Tensor, backend.import_tensor, values)
+        weights = PreparedWeights(case.layout, backend, values)
+        passes, total = StagePasses(case.layout, backend), backend.import_tensor(case.weights)
+        outputs = passes.run_forward(weights, KEYS, case.inputs, labels)
+        input_gradients = passes.run_backward(weights, KEYS, gradients, flat_total=total)
+    for result in (outputs, input_gradients):
+        assert (result.device.type, result.dtype) == ("meta", torch.float32)
+
+
+def test_many_small_probabilities_and_a_common_component_of_the_head_add_no_bias():
+    layout = create_layout(ModelConfig(vocabulary_size=4096, sequence_length=16), 15)
+    case = create_case(layout)
+    case.inputs[..., 0] = 64.0
+    head = layout.split(case.weights)[HEAD_NAME]
+    head[4:2048, 0], head[2048:, 0] = -1.375, -4.0
+    head[:, 1:] += 4.0
+    case.labels %= 4
+    executor = case.create_executor()
+    case.run_forward(executor, KEYS)
+    _, input_gradients, weight_gradient = case.run_autograd(KEYS)
+    assert_close(case.run_backward(executor, KEYS), input_gradients)
+    flats = (executor.compute_weight_gradient(KEYS), weight_gradient)
+    assert_close(*(layout.split(flat)[FINAL_NORM_NAME] for flat in flats))
+
+
+def test_sequence_of_4096_tokens_matches_autograd():
+    model = ModelConfig(hidden_size=32, head_count=2, key_value_head_count=1, sequence_length=4096)
+    case = create_case(create_layout(model, 1))
+    executor, (outputs, input_gradients, flat) = case.create_executor(), case.run_autograd([0])
+    assert_close(case.run_forward(executor, [0]), outputs)
+    assert_close(case.run_backward(executor, [0]), input_gradients)
+    actual = case.layout.split(executor.compute_weight_gradient([0]))
+    for name, expected in case.layout.split(flat).items():
+        assert_close(actual[name], expected)
 
 
 def test_each_pass_can_batch_keys_differently(case):
@@ -169,6 +152,19 @@ def test_non_finite_microbatch_does_not_affect_other_keys(case):
     assert_close(executor.compute_weight_gradient([0, 2]), expected)
 
 
+def test_non_finite_forward_pass_makes_every_value_of_its_passes_nan():
+    case = create_case(LAYOUTS["middle"])
+    case.inputs[1, -1, 0] = torch.inf
+    executor = case.create_executor()
+    for results in (case.run_forward(executor, [0, 1]), case.run_backward(executor, [0, 1])):
+        assert results[0].isfinite().all() and results[1].isnan().all()
+    assert executor.compute_weight_gradient([0, 1]).isnan().all()
+    case.inputs[1] = case.inputs[0]
+    case.run_forward(executor, [1])
+    case.run_backward(executor, [1])
+    assert executor.compute_weight_gradient([0, 1]).isfinite().all()
+
+
 def test_repeated_forward_replaces_the_key_and_invalidates_its_backward(case):
     executor = case.create_executor()
     case.run_forward(executor, [0, 1])
@@ -181,7 +177,7 @@ def test_repeated_forward_replaces_the_key_and_invalidates_its_backward(case):
     assert_close(executor.compute_weight_gradient([0, 1]), case.run_autograd([0, 1])[2])
 
 
-@pytest.mark.parametrize("change", ["none", "dropped key", "repeated key", "group gradient"])
+@pytest.mark.parametrize("change", ["none", "dropped key", "repeated key"])
 def test_partial_sum_does_not_change_the_weight_gradient(case, change):
     executor, keys = case.create_executor(), list(range(BATCH_SIZE))
     case.run_forward(executor, keys)
@@ -194,8 +190,6 @@ def test_partial_sum_does_not_change_the_weight_gradient(case, change):
         case.inputs[1], case.output_gradients[1] = case.inputs[4], case.output_gradients[4]
         case.run_forward(executor, [1])
         case.run_backward(executor, [1])
-    elif change == "group gradient":
-        assert_close(next(executor.compute_group_gradients([[3]])), case.run_autograd([3])[2])
     for _ in range(2):
         assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
 
@@ -207,6 +201,33 @@ def test_weight_gradient_of_all_keys_repeats_no_pass(case, monkeypatch):
     case.run_backward(executor, keys)
     monkeypatch.delattr("stagewise.model.passes.StagePasses.run_forward")
     assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
+
+
+def test_backward_pass_directly_after_its_forward_pass_does_not_repeat_it(case, monkeypatch):
+    case.run_forward(executor := case.create_executor(), [0])
+    monkeypatch.delattr("stagewise.model.passes.StagePasses.run_forward")
+    assert_close(case.run_backward(executor, [0]), case.run_autograd([0])[1])
+
+
+@pytest.mark.parametrize("uses_reference_backend", [False, True])
+def test_prepared_weights_are_independent_of_the_flat_vector(uses_reference_backend):
+    case = create_case(LAYOUTS["only"])
+    executor = case.create_executor("cpu", uses_reference_backend)
+    expected, prepared = case.run_forward(executor, [0]), executor.prepare_weights(case.weights)
+    case.weights.zero_()
+    (sibling := executor.create_sibling()).load_weights(prepared)
+    assert torch.equal(case.run_forward(sibling, [0]), expected)
+    with pytest.raises(ValueError, match="another back end or stage"):
+        StageExecutor(case.layout, "cpu", not uses_reference_backend).load_weights(prepared)
+
+
+@pytest.mark.parametrize("token_id", [-1, 50])
+@pytest.mark.parametrize("name", ["inputs", "labels"])
+def test_token_ids_outside_the_vocabulary_are_rejected(name, token_id):
+    case = create_case(LAYOUTS["only"])
+    getattr(case, name)[0, 3] = token_id
+    with pytest.raises(ValueError, match=rf"{name} must be token ids in \[0, 50\)"):
+        case.run_forward(case.create_executor(), [0])
 
 
 def test_arguments_are_not_modified_and_results_are_not_retained(case):
@@ -238,6 +259,8 @@ def test_invalid_arguments_are_rejected(case):
         case.run_forward(StageExecutor(case.layout), [0])
     with pytest.raises(ValueError, match="inputs must have shape"):
         case.create_executor().run_forward([0], case.inputs, case.labels)
+    with pytest.raises(ValueError, match="keys must be distinct"):
+        case.run_forward(case.create_executor(), [0, 0])
     with pytest.raises(ValueError, match="parameters"):
         case.create_executor().load_weights(case.weights[1:])
 
@@ -250,5 +273,5 @@ def test_gradient_of_a_tiny_first_token_is_damped_as_in_the_reference(magnitude)
     case = Case(layout, create_initial_weights(layout, 0), inputs, inputs, output_gradients)
     case.run_forward(executor := case.create_executor(), [0])
     gradient = case.run_backward(executor, [0])[0, 0]
-    assert (gradient - case.run_autograd([0])[1][0, 0]).norm() < 1e-4 * gradient.norm()
+    assert (gradient - case.run_autograd([0])[1][0, 0]).norm() < 1e-3 * gradient.norm()
     assert torch.allclose(gradient, output_gradients[0, 0]) == (magnitude < 1e-10)

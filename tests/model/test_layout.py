@@ -36,6 +36,8 @@ def test_layers_are_partitioned_evenly_and_in_order(stage_count):
         ({"head_count": 5}, 0, "hidden_size"),
         ({"head_count": 64}, 0, "even multiple"),
         ({"key_value_head_count": 3}, 0, "key_value_head_count"),
+        ({"sequence_length": 65537}, 0, r"sequence_length \(65537\) must be at most 65536"),
+        ({"intermediate_size": 32769}, 0, "intermediate_size"),
         ({}, 16, "stage_index"),
         ({}, -1, "stage_index"),
     ],

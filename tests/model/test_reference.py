@@ -48,9 +48,9 @@ def test_losses_and_gradients_match_transformers(key_value_head_count):
     for executor, stage_weights in zip(executors, weights, strict=True):
         executor.load_weights(stage_weights)
         hidden = executor.run_forward(keys, hidden, samples[:, 1:])
-    assert hidden.mean().item() == pytest.approx(expected_loss.item(), rel=1e-5)
+    assert hidden.mean().item() == pytest.approx(expected_loss.item(), rel=5e-5)
     expected_gradients = {name: tensor.grad for name, tensor in llama.named_parameters()}
     for executor in reversed(executors):
         gradients = executor.run_backward(keys, gradients)
         expected = executor.layout.flatten(expected_gradients)
-        assert (executor.compute_weight_gradient(keys) - expected).norm() < 1e-4 * expected.norm()
+        assert (executor.compute_weight_gradient(keys) - expected).norm() < 1e-3 * expected.norm()

@@ -1,6 +1,7 @@
 """Compares a back end's results on extreme operands with the hashes of the definition."""
 
 import hashlib
+from collections.abc import Iterable
 
 from stagewise.exact.backend import Backend
 from stagewise.exact.cases import DISTRIBUTIONS, OPERATIONS, Case, run_operation
@@ -25,9 +26,9 @@ DIGESTS = {
 """Of `KERNEL_VERSION`."""
 
 
-def compute_digest(backend: Backend, operation: str) -> str:
+def compute_digest(backend: Backend, operation: str, cases: Iterable[Case] = CASES) -> str:
     digest = hashlib.blake2b(digest_size=16)
-    for case in CASES:
+    for case in cases:
         for _, parts in run_operation(backend, operation, case):
             for bits in parts:
                 digest.update(b"not finite" if bits is None else bits.astype("<u4").tobytes())
