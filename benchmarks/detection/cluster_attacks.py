@@ -21,6 +21,7 @@ import numpy as np
 from msgspec import json
 from msgspec.structs import replace
 
+from stagewise.adversaries.backdoor import measure_payload_probabilities
 from stagewise.config import OptimizerConfig
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import open_committed_model
@@ -29,7 +30,6 @@ from stagewise.launcher.attackers import read_attack_plan
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.summary import create_summary
 from stagewise.protocol.status import RunStatus
-from stagewise.testing.adversaries.backdoor import measure_payload_probabilities
 from stagewise.testing.harness.cases import Case, create_cases
 from stagewise.testing.harness.matrix import VALIDATION_SAMPLE_COUNT
 from stagewise.testing.harness.options import create_parser, create_settings

@@ -244,11 +244,10 @@ def test_arguments_are_not_modified_and_results_are_not_retained(case):
     assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
 
 
-def test_begin_attempt_releases_saved_tensors(case):
+def test_clear_releases_saved_tensors(case):
     executor = case.create_executor()
     case.run_forward(executor, [0])
-    executor.begin_attempt(step=3, attempt_number=7)
-    assert (executor.step, executor.attempt_number) == (3, 7)
+    executor.clear()
     with pytest.raises(KeyError, match="key 0 has no forward pass"):
         case.run_backward(executor, [0])
     assert not executor.compute_weight_gradient([]).any()

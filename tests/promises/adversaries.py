@@ -6,8 +6,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.testing.adversaries.base import AttackContext
-from stagewise.testing.adversaries.basic import Drift
+from stagewise.adversaries.base import AttackContext
+from stagewise.adversaries.basic import Drift
 
 
 class Decline:

@@ -10,6 +10,7 @@ from pathlib import Path
 import torch
 from msgspec.structs import asdict
 
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.config import CompressionConfig
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import open_committed_model
@@ -23,7 +24,6 @@ from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import EvictWorker, RunStatus, SetPaused, WorkerStatus
 from stagewise.storage.files import read_records
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.history.checker import find_violations
 from stagewise.testing.history.events import (
     Event,

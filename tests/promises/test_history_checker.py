@@ -6,9 +6,10 @@ from collections.abc import Callable
 import msgspec
 import pytest
 from msgspec.structs import replace
-
-from stagewise.codecs.tokens import encode_tokens
 from stagewise.detection.eviction_policy import WorkerRecord, add_strike, suspend_worker
+
+from stagewise.adversaries.specification import AttackSpec
+from stagewise.codecs.tokens import encode_tokens
 from stagewise.protocol.records import (
     AttemptId,
     Commit,
@@ -21,7 +22,6 @@ from stagewise.protocol.records import (
     Strikes,
     WorkerMove,
 )
-from stagewise.testing.attack import AttackSpec
 from stagewise.testing.history.checker import (
     check_honest_workers,
     check_ownership,

@@ -1,6 +1,6 @@
 """Gives every simulated scenario the same attacker."""
 
-from stagewise.testing.attack import parse_attack_spec, place_attacks
+from stagewise.adversaries.specification import parse_attack_spec, place_attacks
 from stagewise.testing.simulator import scenario
 
 

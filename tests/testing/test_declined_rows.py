@@ -3,12 +3,13 @@
 import math
 import threading
 
+from stagewise.verifier.attempt.shadow_shares import ShadowShares
+
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.state import decode_state
 from stagewise.protocol.worker import Tensors
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.worker.engine import Engine
 from tests.testing.harness_runs import (
     assert_evicted_without_damage,

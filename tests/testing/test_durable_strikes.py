@@ -3,13 +3,13 @@
 import asyncio
 
 import msgspec
-
 from stagewise.detection.eviction_policy import WorkerRecord
+
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.state import decode_state
 from stagewise.protocol.records import Strikes
 from stagewise.protocol.worker import SelfTest
 from stagewise.storage.ledger import Ledger
-from stagewise.testing.attack import parse_attack_spec
 from tests.testing.harness_runs import create_harness
 
 STAGE_INDEX = 1

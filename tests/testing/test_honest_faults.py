@@ -5,7 +5,7 @@ import contextlib
 import numpy as np
 import pytest
 
-from stagewise.testing.attack import parse_attack_spec
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.testing.harness.faults import DEVICE_FAULTS
 from stagewise.testing.harness.run import StallError
 from stagewise.testing.harness.scenario import Scenario, add_disturbances

@@ -3,12 +3,12 @@
 import asyncio
 
 import pytest
+from stagewise.verifier.attempt.tasks import StageTasks
 
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.hand_offs.known_answers import TOKEN_MAGNITUDE
 from stagewise.protocol.status import EvictWorker
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.verifier.attempt.known_answers import KNOWN_MICROBATCH
-from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness

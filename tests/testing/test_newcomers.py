@@ -2,8 +2,8 @@
 
 import pytest
 
-from stagewise.testing.adversaries.base import WithheldResultError
-from stagewise.testing.attack import parse_attack_spec
+from stagewise.adversaries.base import WithheldResultError
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.transport.link import LinkProfile
 from tests.detection.test_baseline_updates import run_until_baseline_is_outdated
 from tests.testing.harness_runs import create_harness

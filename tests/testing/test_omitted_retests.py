@@ -5,9 +5,9 @@ from unittest import mock
 
 import pytest
 
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.state import decode_state
 from stagewise.protocol.records import AttemptId
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
 from stagewise.transport.link import LinkProfile

@@ -4,14 +4,14 @@ import asyncio
 from collections import Counter
 
 import pytest
+from stagewise.verifier.attempt.shadow_shares import ShadowShares
 
+from stagewise.adversaries.base import WithheldResultError
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.trusted import Direction
-from stagewise.testing.adversaries.base import WithheldResultError
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case, create_gross_mixture
 from stagewise.testing.harness.matrix import run_case
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.scheduling import replica_feed
 from tests.testing.harness_runs import (
     assert_evicted_without_damage,

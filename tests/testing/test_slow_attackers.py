@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from stagewise.testing.attack import parse_attack_spec
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
 from stagewise.transport.link import MEGABIT

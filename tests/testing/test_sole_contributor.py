@@ -2,9 +2,9 @@
 
 import pytest
 
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.status import DIVERGENCE_PREFIX
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.transport.link import LinkProfile
 from stagewise.worker.health import DeviceHealth
 from tests.testing.harness_runs import create_harness

@@ -3,16 +3,16 @@
 from unittest import mock
 
 import pytest
-
-from stagewise.detection.hand_offs.observation import Flag
-from stagewise.protocol.trusted import Direction
-from stagewise.testing.attack import parse_attack_spec
-from stagewise.testing.harness.cases import Case
-from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.attempt.auditors import Auditors
-from stagewise.verifier.attempt.flow import MAX_MAGNITUDES
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.attempt.tasks import StageTasks
+
+from stagewise.adversaries.specification import parse_attack_spec
+from stagewise.detection.hand_offs.observation import Flag
+from stagewise.protocol.trusted import Direction
+from stagewise.testing.harness.cases import Case
+from stagewise.testing.harness.matrix import run_case
+from stagewise.verifier.attempt.flow import MAX_MAGNITUDES
 from tests.testing.harness_runs import assert_no_blame_or_stall, create_harness
 
 shadow_shares = set()

@@ -1,11 +1,15 @@
 import shutil
 from types import SimpleNamespace
+from unittest import mock
 
 import psutil
 import pytest
 import torch
 
+from stagewise.codecs.gradient import GradientCodec
 from stagewise.config import ModelConfig
+from stagewise.exact.selection import ConformanceError
+from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
 from stagewise.worker.device import (
     _measure_program_bytes,
@@ -13,7 +17,7 @@ from stagewise.worker.device import (
     explain_unusable_gpu,
 )
 from stagewise.worker.errors import WorkerError
-from stagewise.worker.memory import estimate_audit_bytes, estimate_host_bytes
+from stagewise.worker.memory import estimate_host_bytes
 
 LAYOUT = create_layout(ModelConfig(), 1)
 AMPLE_BYTES = 2**40
@@ -48,7 +52,7 @@ def test_memory_check_respects_the_limit_of_a_container(monkeypatch):
 
 
 def test_gpu_worker_needs_five_pinned_buffers_of_a_power_of_two():
-    size = estimate_host_bytes(LAYOUT, has_device_memory=True) - estimate_audit_bytes(LAYOUT)
+    size = estimate_host_bytes(LAYOUT, has_device_memory=True) - LAYOUT.parameter_count
     buffer_size, remainder = divmod(size, 5)
     assert (buffer_size.bit_count(), remainder) == (1, 0)
     assert buffer_size / 2 < 4 * LAYOUT.parameter_count <= buffer_size
@@ -78,3 +82,28 @@ def test_memory_error_at_an_end_stage_names_a_smaller_stage(monkeypatch):
     monkeypatch.setattr("stagewise.transport.memory._read_cgroup_limits", lambda: [1000])
     with pytest.raises(WorkerError, match="invitation with `--stage 1`"):
         create_tested_executor(create_layout(ModelConfig(), 0), "cpu")
+
+
+def test_kernels_that_are_wrong_for_the_stage_are_replaced_by_the_reference(monkeypatch):
+    run_forward = StageExecutor.run_forward
+
+    def run_wrong_forward(executor, *arguments):
+        return run_forward(executor, *arguments) * (executor.uses_reference_backend or 1.000001)
+
+    assert not create_tested_executor(LAYOUT, "cpu").uses_reference_backend
+    monkeypatch.setattr(StageExecutor, "run_forward", run_wrong_forward)
+    assert create_tested_executor(LAYOUT, "cpu").uses_reference_backend
+
+
+def test_device_without_a_conforming_back_end_is_refused_with_the_remedy(monkeypatch):
+    select_backend = mock.Mock(side_effect=ConformanceError("a wrong result of `norm`"))
+    monkeypatch.setattr("stagewise.model.executor.select_backend", select_backend)
+    with pytest.raises(WorkerError, match=r"self-test of cpu failed.*`norm`.*update the driver"):
+        create_tested_executor(LAYOUT, "cpu")
+
+
+def test_device_with_a_wrong_codec_is_refused(monkeypatch):
+    encode = GradientCodec.encode
+    monkeypatch.setattr(GradientCodec, "encode", lambda *arguments: bytes(encode(*arguments))[::-1])
+    with pytest.raises(WorkerError, match=r"self-test of cpu failed.*weight_gradient"):
+        create_tested_executor(LAYOUT, "cpu")

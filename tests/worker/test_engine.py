@@ -17,8 +17,10 @@ from stagewise.protocol.worker import (
     Forward,
     Ready,
     Upload,
+    UploadFormat,
     WeightsChunk,
     WeightsDelta,
+    compute_digest,
 )
 from stagewise.worker import device
 from stagewise.worker.engine import MAX_BATCH_SIZE, Engine, can_batch
@@ -116,39 +118,37 @@ def test_delta_in_parts_replaces_the_parts_of_an_interrupted_one():
     assert engine.declare_weights().replica_hashes[0] == new_hash
 
 
-def test_upload_in_parts_equals_the_whole_upload():
+def test_upload_in_parts_equals_the_whole_upload_and_is_released():
     engine = create_loaded_engine()
     inputs = torch.randn(3, 8, 64, generator=torch.Generator().manual_seed(0))
     forward = create_forward(engine, [0, 1, 2], inputs)
-    upload = Upload(ATTEMPT, [0, 1, 2], "float32", seed=1)
+    upload = Upload(ATTEMPT, [0, 1, 2], UploadFormat("float32", 1), max_size=10**9)
+    fetch = FetchUpload(ATTEMPT, 1, offset=1000, size=10**9)
     requests = [
         *(forward, Backward(ATTEMPT, [0, 1, 2], forward.inputs), upload),
-        AddGradient(ATTEMPT, [0, 1]),
-        replace(upload, seed=2, max_size=1000, added_count=2),
-        FetchUpload(ATTEMPT, 2, offset=1000, size=10**9),
+        *(AddGradient(ATTEMPT, [0, 1]), replace(upload, max_size=1000), fetch),
+        replace(upload, max_size=0),
     ]
-    *_, whole, _, first, rest = (engine.execute_batch([request])[0] for request in requests)
-    decode = engine.codecs.get_gradient_codec("float32").decode
-    assert len(first.payload) == 1000
-    actual = decode(b"".join((first.payload, rest.payload)), 2)
-    torch.testing.assert_close(actual, decode(whole.payload, 1))
+    *_, whole, _, first, rest, empty = (engine.execute_batch([item])[0] for item in requests)
+    assert (len(first.payload), len(empty.payload)) == (1000, 0)
+    assert b"".join((first.payload, rest.payload)) == whole.payload
+    assert whole.digest == first.digest == empty.digest == compute_digest(whole.payload)
+    with pytest.raises(KeyError):
+        engine.execute_batch([fetch])
 
 
 def test_batched_requests_get_the_results_of_separate_ones():
     engine = create_loaded_engine()
     inputs = torch.randn(3, 8, 64, generator=torch.Generator().manual_seed(0))
     tasks = [create_forward(engine, [0, 1], inputs[:2]), create_forward(engine, [2], inputs[2:])]
-    for task, batched in zip(tasks, engine.execute_batch(tasks), strict=True):
-        [separate] = engine.execute_batch([task])
-        decode = engine.codecs.decode_outputs
-        torch.testing.assert_close(decode(batched.payloads), decode(separate.payloads))
+    assert engine.execute_batch(tasks) == [engine.execute_batch([task])[0] for task in tasks]
 
 
-def test_only_the_non_finite_microbatch_is_declined():
+def test_only_the_non_finite_microbatch_is_empty():
     engine = create_loaded_engine()
-    inputs = torch.ones(2, 8, 64)
-    inputs[0, 0, 0] = torch.inf
-    [reply] = engine.execute_batch([create_forward(engine, [0, 1], inputs)])
+    task = create_forward(engine, [0, 1], torch.ones(2, 8, 64))
+    task.inputs[0] = b"\xff" * len(task.inputs[0])
+    [reply] = engine.execute_batch([task])
     assert [len(payload) for payload in reply.payloads] == [0, engine.codecs.output_size]
 
 
@@ -157,32 +157,30 @@ def test_batches_hold_one_kind_of_one_attempt():
     assert can_batch([first], Backward(ATTEMPT, [1], [b""]))
     assert not can_batch([first], Backward(AttemptId(1, 1, 0), [1], [b""]))
     assert not can_batch([first], Forward(ATTEMPT, "", [1], [b""], [b""]))
-    assert not can_batch([first] * MAX_BATCH_SIZE, first)
+    assert not can_batch([first], first)
+    forward = Forward(ATTEMPT, "a", [0], [b""], [b""])
+    assert not can_batch([forward], replace(forward, replica_hash="b", microbatches=[1]))
 
 
 def test_steps_in_flight_raise_the_microbatch_limit_but_not_the_task_limit():
-    single = Backward(ATTEMPT, [0], [b""])
-    full = Backward(ATTEMPT, list(range(MAX_BATCH_SIZE)), [b""] * MAX_BATCH_SIZE)
+    *singles, single = (Backward(ATTEMPT, [key], [b""]) for key in range(MAX_BATCH_SIZE + 1))
+    full, other = (
+        Backward(ATTEMPT, list(range(start, start + MAX_BATCH_SIZE)), [b""] * MAX_BATCH_SIZE)
+        for start in (100, 200)
+    )
+    assert can_batch(singles[1:], single)
     assert not can_batch([full], single)
-    assert can_batch([full], full, depth=2)
-    assert not can_batch([full, full], single, depth=2)
-    assert not can_batch([single] * MAX_BATCH_SIZE, single, depth=2)
+    assert can_batch([full], other, depth=2)
+    assert not can_batch([full, other], single, depth=2)
+    assert not can_batch(singles, single, depth=2)
 
 
 def test_stage_that_does_not_fit_is_refused_with_the_remedy():
-    model = ModelConfig(hidden_size=2**18, intermediate_size=2**20, head_count=2**11)
+    model = ModelConfig(
+        layer_count=2**10, hidden_size=2**14, intermediate_size=2**15, head_count=2**7
+    )
     with pytest.raises(WorkerError, match=r"Stage 1 needs .* GiB of system memory.*--device"):
         device.create_tested_executor(create_layout(model, 1), "cpu")
-
-
-def test_faulty_device_fails_the_self_test():
-    class FaultyExecutor(StageExecutor):
-        def run_forward(self, keys, inputs, labels):
-            return 1.2 * super().run_forward(keys, inputs, labels)
-
-    assert device.create_tested_executor(LAYOUT, "cpu").device.type == "cpu"
-    with pytest.raises(WorkerError, match="self-test of cpu failed"):
-        device.run_self_test(FaultyExecutor(LAYOUT))
 
 
 def test_repeated_attempt_id_computes_on_the_weights_of_the_request():

@@ -1,54 +1,38 @@
 import errno
 import itertools
-from unittest import mock
 
 import pytest
 import torch
 
-from stagewise.codecs.blocks import BlockPacking
-from stagewise.codecs.rotation import BlockRotation
-from stagewise.config import CompressionConfig, ModelConfig
-from stagewise.model.cpu_operations import CpuOperations
-from stagewise.model.executor import StageExecutor
-from stagewise.model.layout import create_layout
-from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import Backward, SelfTest
-from stagewise.worker.engine import Engine
-from stagewise.worker.errors import WorkerError
+from stagewise.protocol.worker import Backward
+from stagewise.worker.errors import DeviceFaultError, WorkerError
 from stagewise.worker.health import (
     MAX_FAILED_ATTEMPT_COUNT,
+    MAX_FAULTY_ATTEMPT_COUNT,
     MIN_RECOVERY_ATTEMPT_COUNT,
     SHARE_RECOVERY_ATTEMPT_COUNT,
     DeviceHealth,
 )
-from stagewise.worker.self_test import run_self_test
 
-LAYOUT = create_layout(ModelConfig(), 1)
+CPU = torch.device("cpu")
 
 
 def create_request(attempt_number):
     return Backward(AttemptId(1, attempt_number, attempt_number), [0], [b""])
 
 
-def test_self_test_request_stops_a_device_with_a_small_error(monkeypatch):
-    engine = Engine(LAYOUT, CompressionConfig(), StageExecutor(LAYOUT))
-    assert engine.execute_batch([SelfTest("a wrong loss")]) == [Done()]
-    run_swiglu = CpuOperations.run_swiglu_forward
-    monkeypatch.setattr(
-        CpuOperations, "run_swiglu_forward", lambda *args: 1.0002 * run_swiglu(*args)
-    )
-    with pytest.raises(WorkerError, match=r"self-test of cpu failed.*update the driver"):
-        engine.execute_batch([SelfTest("a wrong loss")])
-
-
 @pytest.mark.parametrize(
-    ("error", "remedy"),
-    [(RuntimeError("launch failure"), "update the driver"), (MemoryError(), "Close other")],
+    ("error", "attempt_count", "remedy"),
+    [
+        (RuntimeError("launch failure"), MAX_FAILED_ATTEMPT_COUNT, "update the driver"),
+        (MemoryError(), MAX_FAILED_ATTEMPT_COUNT, "Close other"),
+        (DeviceFaultError("two computations differ"), MAX_FAULTY_ATTEMPT_COUNT, "overclocking"),
+    ],
 )
-def test_only_an_error_in_consecutive_attempts_stops_the_worker(error, remedy):
-    health = DeviceHealth(StageExecutor(LAYOUT), 1)
-    requests = [create_request(number) for number in range(MAX_FAILED_ATTEMPT_COUNT)]
+def test_only_an_error_in_consecutive_attempts_stops_the_worker(error, attempt_count, remedy):
+    health = DeviceHealth(CPU, 1)
+    requests = [create_request(number) for number in range(attempt_count)]
     health.record_error(create_request(99), error, 1)
     health.record_success(requests[0])
     for request in 2 * requests[:-1]:
@@ -58,7 +42,7 @@ def test_only_an_error_in_consecutive_attempts_stops_the_worker(error, remedy):
 
 
 def test_share_limit_decreases_once_in_an_attempt_and_recovers():
-    health = DeviceHealth(StageExecutor(LAYOUT), 40)
+    health = DeviceHealth(CPU, 40)
     for _ in range(3):
         health.record_error(create_request(0), torch.OutOfMemoryError(), 32)
     limits = [health.max_share_size]
@@ -71,7 +55,7 @@ def test_share_limit_decreases_once_in_an_attempt_and_recovers():
 
 
 def test_permanent_shortage_is_probed_rarely_unless_the_run_stalls():
-    health, error_count = DeviceHealth(StageExecutor(LAYOUT), 32), 0
+    health, error_count = DeviceHealth(CPU, 32), 0
     for step in range(2 * SHARE_RECOVERY_ATTEMPT_COUNT):
         health.record_attempt(step)
         if health.max_share_size > 24:
@@ -92,36 +76,6 @@ def test_permanent_shortage_is_probed_rarely_unless_the_run_stalls():
     ],
 )
 def test_failed_allocation_of_a_library_lowers_the_share(error):
-    health = DeviceHealth(StageExecutor(LAYOUT), 32)
+    health = DeviceHealth(CPU, 32)
     health.record_error(create_request(0), error, 32)
     assert health.max_share_size == 24
-
-
-@pytest.mark.parametrize(
-    ("owner", "name", "corrupt"),
-    [
-        (BlockPacking, "pack_tensor", lambda packed: packed ^ 1),
-        (BlockRotation, "rotate_chunks", lambda chunks: (chunk.flip(1) for chunk in chunks)),
-    ],
-)
-def test_self_test_covers_the_codecs(monkeypatch, owner, name, corrupt):
-    function = getattr(owner, name)
-    monkeypatch.setattr(owner, name, lambda *arguments: corrupt(function(*arguments)))
-    with pytest.raises(WorkerError, match="does not encode"):
-        DeviceHealth(StageExecutor(LAYOUT), 1).test_device()
-
-
-def test_self_test_covers_the_selected_blocks_of_a_gradient():
-    class FaultyExecutor(StageExecutor):
-        def compute_group_gradients(self, groups):
-            return (1.001 * item for item in super().compute_group_gradients(groups))
-
-    with pytest.raises(WorkerError, match="differ from the reference"):
-        run_self_test(FaultyExecutor(LAYOUT))
-
-
-def test_one_failed_self_test_does_not_stop_the_worker(monkeypatch):
-    self_test = mock.Mock(side_effect=[WorkerError("a transient fault"), None])
-    monkeypatch.setattr("stagewise.worker.health.run_short_self_test", self_test)
-    DeviceHealth(StageExecutor(LAYOUT), 1).test_device()
-    assert self_test.call_count == 2

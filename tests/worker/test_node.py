@@ -1,8 +1,12 @@
 """A running worker follows changes of its machine and of the run's settings."""
 
+import pytest
+
 from stagewise.config import CompressionConfig, ModelConfig
+from stagewise.exact import KERNEL_VERSION
 from stagewise.protocol.worker import Admission
 from stagewise.testing.simulator.machine import FakeHost
+from stagewise.worker.errors import WorkerError
 from stagewise.worker.node import get_engine_settings
 from tests.testing.harness_runs import create_harness
 
@@ -10,7 +14,7 @@ from tests.testing.harness_runs import create_harness
 def test_only_the_upload_codec_can_change_without_a_new_download():
     def get_settings(**fields):
         compression = CompressionConfig(**fields)
-        return get_engine_settings(Admission(0, 0, "", {}, ModelConfig(), compression, None))
+        return get_engine_settings(Admission(0, 0, "", {}, ModelConfig(), compression, None, 1))
 
     assert get_settings(weight_gradient="int8") == get_settings()
     assert get_settings() not in (get_settings(weights="float32"), get_settings(hand_off="float32"))
@@ -34,3 +38,10 @@ def test_share_limit_follows_the_free_memory_of_the_machine(monkeypatch):
         step_count = harness.totals.step_count + 2
         harness.run_steps(step_count)
         assert harness.totals.step_count == step_count
+
+
+def test_worker_with_another_kernel_version_stops_before_any_task(monkeypatch):
+    monkeypatch.setattr("stagewise.worker.node.KERNEL_VERSION", KERNEL_VERSION - 1)
+    expected = f"run uses kernel version {KERNEL_VERSION}.*Install the newer release"
+    with create_harness() as harness, pytest.raises(WorkerError, match=expected):
+        harness.run_steps(1)

@@ -1,7 +1,6 @@
 import weakref
 from unittest import mock
 
-import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
@@ -12,25 +11,30 @@ from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
-from stagewise.model.passes import StagePasses
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import (
     Audit,
     Backward,
     Forward,
-    GradientSample,
     Operands,
+    StrikeNotice,
     Upload,
+    UploadFormat,
     WeightsChunk,
     WeightsDelta,
 )
 from stagewise.worker import replicas
+from stagewise.worker.costs import PassCounter
 from stagewise.worker.engine import Engine
-from stagewise.worker.memory import MAX_MATERIALIZED_COUNT
+from stagewise.worker.memory import estimate_cache_bytes
 
 LAYOUT = create_layout(ModelConfig(sequence_length=8, intermediate_size=401), 1)
 CODEC = ReplicaCodec(LAYOUT, CompressionConfig().weights)
+
+
+def create_store():
+    return replicas.ReplicaStore(CODEC, torch.device("cpu"), PassCounter())
 
 
 def create_versions(count):
@@ -44,11 +48,10 @@ def create_versions(count):
     return requests
 
 
-def run_overlapping_attempts(versions, has_spare_memory=True):
+def run_overlapping_attempts(versions, spare_bytes=0, strike_count=0):
     """Yield the replies of an engine that has four attempts open, each on its own version."""
-    engine = Engine(
-        LAYOUT, CompressionConfig(), StageExecutor(LAYOUT), has_spare_memory=has_spare_memory
-    )
+    engine = Engine(LAYOUT, CompressionConfig(), StageExecutor(LAYOUT), spare_bytes=spare_bytes)
+    engine.execute_batch([StrikeNotice(strike_count, "")])
     hand_off = torch.randn(1, 8, 64, generator=torch.Generator().manual_seed(0))
     payloads = engine.codecs.encode_outputs(hand_off)
     for number, version in enumerate(versions):
@@ -57,43 +60,72 @@ def run_overlapping_attempts(versions, has_spare_memory=True):
             version,
             Forward(attempts[-1], version.replica_hash, [0], payloads, [b""]),
             *(Backward(attempt, [0], payloads) for attempt in reversed(attempts)),
-            Upload(attempts[0], [0], "float32", number),
+            Upload(attempts[0], [0], UploadFormat("float32", number), 0),
+            Audit(attempts[0], version.replica_hash, Operands(payloads, [b""], payloads), 0),
         ):
             yield engine.execute_batch([request])
 
 
-@pytest.mark.parametrize("has_spare_memory", [False, True])
-def test_large_stage_gives_the_same_results_with_few_whole_replicas(monkeypatch, has_spare_memory):
+@pytest.mark.parametrize("strike_count", [0, 1])
+@pytest.mark.parametrize("spare_bytes", [0, 2**30])
+def test_large_stage_gives_the_same_results_within_its_memory(
+    monkeypatch, spare_bytes, strike_count
+):
     versions = create_versions(10)
     expected = list(run_overlapping_attempts(versions))
-    tensors, allocate = weakref.WeakSet(), replica_module.allocate_on_device
+    tensors, prepared, offloaded = weakref.WeakSet(), weakref.WeakSet(), weakref.WeakSet()
+    executors, preparations, used_bytes = weakref.WeakSet(), [], []
+    allocate, prepare = replica_module.allocate_on_device, StageExecutor.prepare_weights
+    has_sum, run_backward = StageExecutor.has_sum_on_device, StageExecutor.run_backward
 
     def allocate_tracked(*arguments):
         tensor = allocate(*arguments)
         tensors.add(tensor.untyped_storage())
         return tensor
 
+    def prepare_tracked(executor, flat):
+        weights = prepare(executor, flat)
+        if executor.layout == LAYOUT:
+            prepared.add(weights)
+            preparations.append(hash_weights(flat))
+        return weights
+
+    def run_tracked_backward(executor, *arguments):
+        result = run_backward(executor, *arguments)
+        if executor.layout == LAYOUT:
+            executors.add(executor)
+            offloaded.discard(executor)
+            flat_count = len(tensors) + sum(item.has_sum_on_device() for item in executors)
+            used_bytes.append((4 * flat_count + 2 * len(prepared)) * LAYOUT.parameter_count)
+        return result
+
     start_host_copy = replicas.start_host_copy
     monkeypatch.setattr(replicas, "start_host_copy", lambda values: start_host_copy(values.clone()))
     monkeypatch.setattr(replica_module, "allocate_on_device", allocate_tracked)
+    monkeypatch.setattr(StageExecutor, "prepare_weights", prepare_tracked)
+    monkeypatch.setattr(StageExecutor, "run_backward", run_tracked_backward)
+    monkeypatch.setattr(StageExecutor, "offload_partial_sum", lambda item: offloaded.add(item))
+    monkeypatch.setattr(
+        StageExecutor, "has_sum_on_device", lambda item: has_sum(item) and item not in offloaded
+    )
     monkeypatch.setattr(replicas, "MIN_LARGE_REPLICA_BYTES", 0)
     monkeypatch.setattr("stagewise.model.executor.MAX_SAVED_BYTES", 0)
-    tensor_counts, actual = [], run_overlapping_attempts(versions, has_spare_memory)
-    for replies, expected_replies in zip(actual, expected, strict=True):
-        assert replies == expected_replies
-        tensor_counts.append(len(tensors))
-    assert max(tensor_counts[-20:]) == MAX_MATERIALIZED_COUNT - (not has_spare_memory)
+    assert list(run_overlapping_attempts(versions, spare_bytes, strike_count)) == expected
+    if spare_bytes:
+        assert len(preparations) == len(versions) * (1 + strike_count)
+    else:
+        assert max(used_bytes) == 4 * LAYOUT.parameter_count + estimate_cache_bytes(LAYOUT, 0)
 
 
-def test_small_stage_stores_pinned_replicas_as_deltas():
+def test_each_retained_replica_is_rebuilt_from_two_whole_tensors():
     download, *deltas = create_versions(16)
-    store = replicas.ReplicaStore(CODEC, torch.device("cpu"))
+    store, executor = create_store(), mock.Mock(layout=LAYOUT, prepare_weights=hash_weights)
     store.append_chunk(download)
     for delta in deltas:
-        store.apply_delta(replace(delta, retained_count=16, pinned_count=11))
-    for version in (download, *deltas[::-1]):
-        assert hash_weights(store.get_replica(version.replica_hash)) == version.replica_hash
-        assert sum(item.values is not None for item in store._versions) == 6
+        store.apply_delta(replace(delta, retained_count=16))
+    for replica_hash in (version.replica_hash for version in (download, *deltas[::-1])):
+        assert store.prepare_weights(replica_hash, executor, is_second=False) == replica_hash
+        assert sum(item.values is not None for item in store._versions) == 2
 
 
 @pytest.mark.parametrize("min_large_bytes", [0, 2**30])
@@ -101,7 +133,7 @@ def test_wrong_delta_discards_all_replicas(min_large_bytes, monkeypatch):
     monkeypatch.setattr(replicas, "MIN_LARGE_REPLICA_BYTES", min_large_bytes)
     download, first, second = create_versions(3)
     first.delta[-1] ^= 1
-    store = replicas.ReplicaStore(CODEC, torch.device("cpu"))
+    store = create_store()
     store.append_chunk(download)
     with pytest.raises(RequestError, match=f"not {first.replica_hash}"):
         for delta in (first, second):
@@ -118,38 +150,3 @@ def test_accelerator_delta_has_the_bits_of_the_cpu_kernel(name, device, monkeypa
     expected, actual = codec.apply_delta(replica, delta), replica.to(device)
     codec.apply_with_torch(actual, codec.import_delta(delta, actual.device), actual)
     assert hash_weights(actual) == hash_weights(expected)
-
-
-def test_audit_of_a_large_stage_repeats_no_pass(monkeypatch):
-    [download], results = create_versions(1), []
-    for max_saved_bytes in (2**30, 0):
-        monkeypatch.setattr("stagewise.model.executor.MAX_SAVED_BYTES", max_saved_bytes)
-        engine = Engine(LAYOUT, CompressionConfig(), StageExecutor(LAYOUT))
-        engine.execute_batch([download])
-        hand_offs = torch.randn(3, 8, 64, generator=torch.Generator().manual_seed(0))
-        payloads = engine.codecs.encode_outputs(hand_offs)
-        sample = GradientSample("int1", 0, np.arange(0, 90_000, 900, "<u4").tobytes(), bytes(100))
-        operands = Operands(payloads, [b""] * 3, payloads[::-1])
-        request = Audit(AttemptId(1, 0, 0), download.replica_hash, operands, 0, sample, b"key")
-        original = StagePasses.run_forward
-        with mock.patch.object(
-            StagePasses, "run_forward", autospec=True, side_effect=original
-        ) as spy:
-            results.append(np.frombuffer(engine.execute_batch([request])[0].payload, "<f4"))
-        assert [key for call in spy.call_args_list for key in call.args[2]] == [0, 1, 2]
-    np.testing.assert_allclose(*results, atol=1e-5)
-
-
-@pytest.mark.parametrize("is_large", [False, True])
-def test_archived_replica_outlasts_the_recent_ones_until_it_is_released(is_large):
-    store = replicas.ReplicaStore(CODEC, torch.device("cpu"))
-    store.is_large = is_large
-    download, *deltas, last_delta = create_versions(12)
-    archived_hash = deltas[0].replica_hash
-    store.append_chunk(download)
-    for index, delta in enumerate(deltas):
-        store.apply_delta(replace(delta, archived_hashes=[archived_hash] * (index >= 5)))
-    assert hash_weights(store.get_replica(archived_hash)) == archived_hash
-    assert not store.has_replica(deltas[1].replica_hash)
-    store.apply_delta(last_delta)
-    assert not store.has_replica(archived_hash)

@@ -9,12 +9,30 @@ from typing import Literal
 
 import msgspec
 
+from stagewise.adversaries.specification import (
+    BUILT_IN_ADVERSARIES,
+    AttackSpecError,
+    parse_attack_spec,
+    place_attacks,
+)
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.launcher.topology import format_worker_name
-from stagewise.testing.attack import AttackSpecError, parse_attack_spec, place_attacks
+
+REMOVED_ADVERSARIES = frozenset(
+    {
+        *("shrink", "radial", "null_space", "inflated_scales", "inflated_head_row"),
+        *("false_sensitivity", "opposite_errors", "withheld_claims", "unanswered_challenge"),
+    }
+)
+REMOVED_KEYS = frozenset(
+    {
+        *("suspends", "spreads_claims", "flips_signs", "declares_true_values"),
+        *("claims_true_groups", "withholds_inconsistent_claims"),
+    }
+)
 
 
 class AttackPlan(msgspec.Struct, frozen=True):
@@ -65,11 +83,13 @@ def read_attack_plan(run_directory: RunDirectory) -> AttackPlan:
 
 
 def _migrate_attack(text: str) -> str:
-    """Replace an adversary that only release 0.3.0 has with `scale`."""
+    """Replace a built-in that only earlier releases have with `scale`, and omit their keys."""
     name, *options = text.split(",")
-    if name not in ("shrink", "radial", "null_space"):
-        return text
-    return ",".join(["scale", *(item for item in options if item.startswith("start_step="))])
+    if name in REMOVED_ADVERSARIES:
+        return ",".join(["scale", *(item for item in options if item.startswith("start_step="))])
+    if name in BUILT_IN_ADVERSARIES:
+        options = [item for item in options if item.partition("=")[0] not in REMOVED_KEYS]
+    return ",".join([name, *options])
 
 
 def write_attack_plan(run_directory: RunDirectory, plan: AttackPlan) -> None:

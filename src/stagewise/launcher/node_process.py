@@ -10,6 +10,11 @@ import numpy as np
 import torch
 
 import stagewise.verifier.node  # noqa: F401  Loaded once, before the forks.
+from stagewise.adversaries.attacker import Attacker, AttackObserver
+from stagewise.adversaries.engine import AttackingEngine
+from stagewise.adversaries.exchange import DirectoryExchange
+from stagewise.adversaries.executor import AttackingExecutor
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.logs import configure_logging
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
@@ -27,11 +32,10 @@ from stagewise.launcher.traffic import share_process_traffic
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.parallel import set_task_thread_count
-from stagewise.testing.adversaries.exchange import DirectoryExchange
-from stagewise.testing.attack import parse_attack_spec
-from stagewise.testing.attack_executor import AttackingExecutor
+from stagewise.protocol.records import AttemptId
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.system import count_cores, create_host, run_event_loop
+from stagewise.worker.engine import Engine
 from stagewise.worker.errors import EvictedError
 from stagewise.worker.node import run_worker
 
@@ -70,7 +74,13 @@ def _run_worker_process(run_directory: RunDirectory, spec: NodeSpec, worker: Wor
         if host.link is not None:
             schedule_link_change(host.link, local, random.Random(worker.seed))
         await run_worker(
-            host, worker.invitation, key, create_executor, name=spec.name, compute_rate=compute_rate
+            host,
+            worker.invitation,
+            key,
+            create_executor,
+            name=spec.name,
+            compute_rate=compute_rate,
+            engine_class=AttackingEngine if worker.attack else Engine,
         )
 
     try:
@@ -87,13 +97,11 @@ def _create_executor(
     if worker.attack is None:
         return StageExecutor(layout, "cpu", worker.uses_reference_backend)
 
-    def record_attack() -> None:
-        attack = FirstAttack(executor.step, executor.attempt_number)
-        record_first_attack(run_directory, name, attack)
+    class FirstAttackRecorder(AttackObserver):
+        def record_attack(self, attempt: AttemptId) -> None:
+            record_first_attack(run_directory, name, FirstAttack(attempt.step, attempt.number))
 
-    attack_spec = parse_attack_spec(worker.attack)
+    attacker = Attacker(FirstAttackRecorder())
     exchange = DirectoryExchange(run_directory.launcher_directory / "exchange")
-    executor = AttackingExecutor(
-        layout, "cpu", attack_spec, worker.seed, record_attack, exchange=exchange
-    )
-    return executor
+    attacker.start_attack(parse_attack_spec(worker.attack), worker.seed, exchange)
+    return AttackingExecutor(layout, attacker)

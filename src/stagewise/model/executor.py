@@ -13,7 +13,7 @@ once more only if the final keys do not start with those of that sum.
 import copy
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple, Self, TypeVar
+from typing import NamedTuple, Self
 
 import numpy as np
 import torch
@@ -25,9 +25,6 @@ from stagewise.model.memory import MAX_SAVED_BYTES, estimate_saved_bytes
 from stagewise.model.passes import PreparedWeights, StagePasses, prepare_weights
 from stagewise.model.tensor_store import TensorStore
 from stagewise.numerics.devices import allocate_on_device, copy_to_host
-from stagewise.protocol.base import Message
-
-Reply = TypeVar("Reply", bound=Message)
 
 CHUNK_ROWS_PER_CHANNEL = 8
 """The weight gradient is summed over chunks of this many rows for each hidden channel. The rows of
@@ -50,11 +47,6 @@ class StageExecutor:
     passes. Any other weight gradient that is not finite differs between back ends.
     """
 
-    checks_results = True
-    """Whether the worker reports a task error in place of a non-finite result."""
-    suspends_after_strike = True
-    """Whether the worker gives up its work while one more fault would evict it."""
-
     def __init__(
         self,
         layout: StageLayout,
@@ -63,8 +55,7 @@ class StageExecutor:
     ) -> None:
         self.layout = layout
         self.device = torch.device(device)
-        self.step = 0
-        self.attempt_number = 0
+        self.uses_reference_backend = uses_reference_backend
         self.backend = select_backend(self.device, uses_reference_backend)
         self._weights: PreparedWeights | None = None
         self._latest_forward: dict[tuple[StagePasses, *tuple[int, ...]], StagePasses] = {}
@@ -99,18 +90,11 @@ class StageExecutor:
         sibling.clear()
         return sibling
 
-    def create_reviewer(self) -> "StageExecutor":
-        """Return the executor that repeats a peer's work."""
-        return self.create_sibling()
-
-    def finish_reply(self, request: Message, reply: Reply) -> Reply:
-        """Return the input gradients, whole upload or claims to send in place of `reply`."""
-        return reply
-
-    def begin_attempt(self, step: int, attempt_number: int) -> None:
-        self.step = step
-        self.attempt_number = attempt_number
-        self.clear()
+    def create_variant(self, layout: StageLayout, uses_reference_backend: bool) -> Self:
+        """Like `create_sibling`, for another stage or back end."""
+        variant = copy.copy(self)
+        StageExecutor.__init__(variant, layout, self.device, uses_reference_backend)
+        return variant
 
     def clear(self) -> None:
         """Forget all keys."""

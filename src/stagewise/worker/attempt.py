@@ -1,137 +1,144 @@
-"""A worker's own share of one attempt: its passes, its uploads, and the claims about them."""
+"""A worker's own share of one attempt: its passes and its uploads."""
 
-import math
-from collections.abc import Callable, Sequence
-
-from torch import Tensor
+import contextlib
+from collections.abc import Iterator, Sequence
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.detection.audits.measurements import derive_projection_key, project_coordinates
-from stagewise.detection.uploads.declaration import Declaration, declare_values
 from stagewise.model.executor import StageExecutor
-from stagewise.numerics.devices import start_host_copy
-from stagewise.protocol.base import RequestError
+from stagewise.protocol.parts import Buffer
 from stagewise.protocol.worker import (
     AddGradient,
     Backward,
-    ChallengeUpload,
-    Claims,
     FetchUpload,
     Forward,
-    GradientSample,
+    Operands,
     TakeOver,
-    Tensors,
     Upload,
     WeightGradient,
+    compute_digest,
 )
-from stagewise.worker.audits import GradientSampler, run_passes
+from stagewise.worker.costs import (
+    BACKWARD_PASS_COUNT,
+    ENCODING_PASS_COUNT,
+    WEIGHT_GRADIENT_PASS_COUNT,
+    PassCounter,
+)
+from stagewise.worker.errors import DeviceFaultError
+from stagewise.worker.repetition import Repetition
+from stagewise.worker.results import compute_input_gradients, compute_outputs, compute_upload
 
 
 class WorkerAttempt:
-    """`executor` has the attempt's weights, and no other attempt uses it."""
+    """Keys are microbatch indices. The caller loads the replica `replica_hash` into `executor`."""
 
-    def __init__(self, codecs: StageCodecs, executor: StageExecutor, replica_hash: str) -> None:
-        self.executor = executor
-        self.replica_hash = replica_hash
+    def __init__(
+        self, executor: StageExecutor, codecs: StageCodecs, counter: PassCounter, replica_hash: str
+    ) -> None:
+        self.executor, self.replica_hash = executor, replica_hash
+        self.has_upload = False
         self.share_size = 0
-        self._codecs = codecs
-        self._unchallenged: dict[int, Tensor] = {}
-        """The exact gradient of each upload, on the CPU, by codec seed."""
-        self._payloads: dict[int, memoryview] = {}
-        self._challenge: tuple[GradientSampler, bytes] | None = None
-        """The sample and the projection key of the last challenge."""
+        """Includes the microbatches whose forward pass failed."""
+        self._codecs, self._counter = codecs, counter
+        self._forward_operands: dict[int, tuple[bytes, bytes]] = {}
+        self._output_gradients: dict[int, bytes] = {}
+        self._summed_keys: dict[int, None] = {}
+        """The partial sum of a large stage, whose passes `_counter` counts."""
+        self._uploads: dict[int, WeightGradient] = {}
+        """By codec seed."""
 
-    def run_forward(self, tasks: Sequence[Forward]) -> list[Tensors]:
-        codecs = self._codecs
-        self.share_size += sum(len(task.microbatches) for task in tasks)
-        outputs = self.executor.run_forward(
-            [index for task in tasks for index in task.microbatches],
-            codecs.decode_inputs([payload for task in tasks for payload in task.inputs]),
-            codecs.decode_labels([payload for task in tasks for payload in task.labels]),
-        )
-        payloads = self._decline_non_finite(codecs.encode_outputs(outputs), codecs.is_output_finite)
-        return self._create_replies(payloads, tasks)
+    def run_forward(self, keys: list[int], inputs: list[bytes], labels: list[bytes]) -> list[bytes]:
+        self.share_size += len(keys)
+        self._counter.pass_count += len(keys)
+        with self._replace_passes(keys):
+            for key, operands in zip(keys, _pair_operands(inputs, labels), strict=True):
+                self._forward_operands[key] = operands
+                self._output_gradients.pop(key, None)
+            return compute_outputs(self.executor, self._codecs, keys, inputs, labels)
 
-    def run_backward(self, tasks: Sequence[Backward]) -> list[Tensors]:
-        codecs = self._codecs
-        microbatches = [index for task in tasks for index in task.microbatches]
-        payloads = [payload for task in tasks for payload in task.output_gradients]
-        gradients = self.executor.run_backward(
-            microbatches, codecs.decode_output_gradients(payloads)
-        )
-        if gradients is None:
-            return self._create_replies([b""] * len(microbatches), tasks)
-        payloads = self._decline_non_finite(
-            codecs.encode_input_gradients(gradients), codecs.is_input_gradient_finite
-        )
-        payloads = self.executor.finish_reply(tasks[0], Tensors(payloads)).payloads
-        return self._create_replies(payloads, tasks)
+    def run_backward(self, keys: list[int], output_gradients: list[bytes]) -> list[bytes]:
+        self._counter.pass_count += BACKWARD_PASS_COUNT * len(keys)
+        with self._replace_passes(keys):
+            results = compute_input_gradients(self.executor, self._codecs, keys, output_gradients)
+            payloads = output_gradients or [b""] * len(keys)
+            self._output_gradients.update(zip(keys, payloads, strict=True))
+        self._summed_keys.update(dict.fromkeys(keys))
+        return results
 
     def take_over(self, request: TakeOver) -> None:
-        self.share_size += len(request.microbatches)
-        run_passes(self.executor, self._codecs, request.microbatches, request.operands)
+        operands = request.operands
+        self.run_forward(request.microbatches, operands.inputs, operands.labels)
+        if operands.output_gradients is not None:
+            self.run_backward(request.microbatches, operands.output_gradients)
 
     def add_gradient(self, request: AddGradient) -> None:
         if request.is_first:
-            self.executor.discard_partial_sum()
+            self._discard_sum()
+        new_count = sum(key not in self._summed_keys for key in request.microbatches)
+        self._counter.pass_count += WEIGHT_GRADIENT_PASS_COUNT * new_count
         self.executor.add_weight_gradient(request.microbatches)
+        self._summed_keys.update(dict.fromkeys(request.microbatches))
 
-    def compute_upload(self, request: Upload) -> WeightGradient:
-        gradient = self.executor.compute_weight_gradient(request.microbatches)
-        if self.executor.checks_results and not math.isfinite(gradient.dot(gradient)):
-            raise RequestError("non_finite", "the device computed a non-finite weight gradient")
-        host_copy = start_host_copy(gradient)
-        payload = self._codecs.get_gradient_codec(request.codec).encode(gradient, request.seed)
-        self._unchallenged[request.seed] = host_copy.result()
-        whole = self.executor.finish_reply(request, WeightGradient(memoryview(payload)))
-        self._payloads[request.seed] = whole.payload
-        return WeightGradient(self._payloads[request.seed][: request.max_size])
+    def compute_upload(self, request: Upload) -> Buffer:
+        keys, summed_keys = request.microbatches, list(self._summed_keys)
+        new_count = len(keys) - len(summed_keys) * (summed_keys == keys[: len(summed_keys)])
+        self._counter.pass_count += WEIGHT_GRADIENT_PASS_COUNT * new_count + ENCODING_PASS_COUNT
+        self._summed_keys.clear()
+        self.has_upload = True
+        return compute_upload(self.executor, self._codecs, keys, request.upload_format)
 
-    def release_if_challenged(self) -> None:
-        """A second upload is rare, and can repeat the passes."""
-        if self._challenge is not None and not self._unchallenged:
-            self.executor.release_intermediates()
+    def start_upload(self, request: Upload, upload: Buffer, digest: bytes) -> WeightGradient:
+        """Return the reply to `request`, and keep any bytes that `FetchUpload` will request."""
+        view = memoryview(upload)
+        if 0 < request.max_size < len(view):
+            self._uploads[request.upload_format.seed] = WeightGradient(view, digest)
+        return WeightGradient(view[: request.max_size], digest)
 
-    def fetch_upload(self, request: FetchUpload) -> WeightGradient:
-        return WeightGradient(self._payloads[request.seed][request.offset :][: request.size])
+    def fetch_upload(self, request: FetchUpload, checks_digest: bool) -> WeightGradient:
+        """With `checks_digest`, withhold the last byte if the upload has changed in memory."""
+        upload, stop = self._uploads[request.seed], request.offset + request.size
+        if stop >= len(upload.payload):
+            del self._uploads[request.seed]
+            if checks_digest and compute_digest(upload.payload) != upload.digest:
+                raise DeviceFaultError("the stored upload differs from its digest")
+        return WeightGradient(upload.payload[request.offset : stop])
 
-    def answer_challenge(self, request: ChallengeUpload) -> Claims:
-        values = peak_columns = b""
-        if (sample := request.sample) is not None:
-            sample, *arrays = self._declare_values(sample)
-            values, peak_columns = (array.tobytes() for array in arrays)
-            sampler = GradientSampler(self._codecs, sample)
-            self._challenge = sampler, derive_projection_key(sample, values)
-        if self._challenge is None:
-            raise RequestError("unknown_attempt", "there is no challenge to continue")
-        sampler, key = self._challenge
-        with self.executor.select_blocks(sampler.blocks):
-            gradients = self.executor.compute_group_gradients(request.groups)
-            samples = map(sampler.sample_gradient, gradients)
-            projections = [project_coordinates(row, sampler.sample, key) for row in samples]
-        claims = b"".join(row.astype("<f4").tobytes() for row in projections)
-        return self.executor.finish_reply(request, Claims(values, claims, peak_columns))
-
-    def _declare_values(self, sample: GradientSample) -> Declaration:
-        codec, seed = self._codecs.get_gradient_codec(sample.codec), sample.codec_seed
-        gradient, payload = self._unchallenged.pop(seed), self._payloads.pop(seed)
-        return declare_values(self._codecs.layout, codec, gradient, payload, sample)
-
-    def _decline_non_finite(
-        self, payloads: list[bytes], is_finite: Callable[[bytes], bool]
+    def repeat_tasks(
+        self, repetition: Repetition, tasks: Sequence[Forward | Backward | Upload]
     ) -> list[bytes]:
-        """Send nothing in place of a result that would count as an attack."""
-        if not self.executor.checks_results:
-            return payloads
-        return [payload if is_finite(payload) else b"" for payload in payloads]
+        """Return the digests of the results of a batch, computed from their operands alone."""
+        first, keys = tasks[0], [key for task in tasks for key in task.microbatches]
+        operands = self.get_operands(keys, has_backward=not isinstance(first, Forward))
+        digests = repetition.run_passes(operands, is_summed=isinstance(first, Upload))
+        if isinstance(first, Upload):
+            return [repetition.compute_upload_digest(first.upload_format)]
+        return digests.input_gradients or digests.outputs
 
-    def _create_replies(
-        self, payloads: list[bytes], tasks: Sequence[Forward | Backward]
-    ) -> list[Tensors]:
-        remaining, replies = iter(payloads), []
-        for task in tasks:
-            results = [next(remaining) for _ in task.microbatches]
-            if task.compress_results and self._codecs.residual is not None:
-                results = self._codecs.residual.compress(results, task.get_hand_offs())
-            replies.append(Tensors(results))
-        return replies
+    def get_operands(self, keys: Sequence[int], has_backward: bool) -> Operands:
+        return Operands(
+            [self._forward_operands[key][0] for key in keys],
+            [self._forward_operands[key][1] for key in keys],
+            [self._output_gradients[key] for key in keys] if has_backward else None,
+        )
+
+    @contextlib.contextmanager
+    def _replace_passes(self, keys: Sequence[int]) -> Iterator[None]:
+        """An error discards `keys`, so that no later result is computed from earlier operands."""
+        if not self._summed_keys.keys().isdisjoint(keys):
+            self._discard_sum()
+        try:
+            yield
+        except Exception:
+            self.executor.release_arguments(keys)
+            for key in keys:
+                self._forward_operands.pop(key, None)
+                self._output_gradients.pop(key, None)
+            self._discard_sum()
+            raise
+
+    def _discard_sum(self) -> None:
+        self.executor.discard_partial_sum()
+        self._summed_keys.clear()
+
+
+def _pair_operands(inputs: list[bytes], labels: list[bytes]) -> Iterator[tuple[bytes, bytes]]:
+    return zip(inputs, labels or [b""] * len(inputs), strict=True)

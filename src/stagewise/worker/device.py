@@ -1,20 +1,25 @@
 """Selects the device, and checks that it fits a stage and computes it correctly."""
 
 import functools
+import logging
 import os
 import shutil
 
 import torch
 
+from stagewise.codecs.conformance import find_codec_mismatch
+from stagewise.config import CompressionConfig
+from stagewise.exact.selection import ConformanceError
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
-from stagewise.model.warm_up import warm_up_cpu_kernels
 from stagewise.numerics.devices import set_current_device
 from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
-from stagewise.worker.errors import MEMORY_REMEDY, WorkerError
+from stagewise.worker.errors import DEVICE_REMEDY, MEMORY_REMEDY, WorkerError
 from stagewise.worker.health import is_out_of_memory
 from stagewise.worker.memory import estimate_device_bytes, estimate_host_bytes
-from stagewise.worker.self_test import run_self_test
+from stagewise.worker.self_test import SeededTask
+
+logger = logging.getLogger(__name__)
 
 GIBIBYTE = 2**30
 INSTALLATION_URL = "https://pytorch.org/get-started/locally/"
@@ -49,26 +54,41 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
     torch.set_float32_matmul_precision("highest")  # An environment variable can enable TF32.
     _check_memory(layout, device)
     try:
-        executor = StageExecutor(layout, device)
-        run_self_test(executor)
-        if not executor.uses_torch:
-            warm_up_cpu_kernels()
+        return _select_correct_executor(layout, device)
+    except ConformanceError as error:
+        raise WorkerError(f"The self-test of {device} failed: {error}. {DEVICE_REMEDY}") from error
     except (RuntimeError, MemoryError, OSError) as error:
         if not is_out_of_memory(error):
             raise
         raise WorkerError(
             f"Stage {layout.stage_index} needs more memory than is free. {MEMORY_REMEDY}"
         ) from error
+
+
+def _select_correct_executor(layout: StageLayout, device: torch.device) -> StageExecutor:
+    """The conformance tests use small shapes, so compare one microbatch of the stage with the CPU.
+
+    That also compiles the kernels for its shapes, which would otherwise delay the first task.
+    """
+    if mismatch := find_codec_mismatch(torch.device("cpu")):
+        raise ConformanceError(mismatch)
+    task = SeededTask(layout, CompressionConfig(hand_off="float32"))
+    expected = task.compute_digests(StageExecutor(layout, "cpu", uses_reference_backend=True))
+    executor = StageExecutor(layout, device)
+    if not find_codec_mismatch(device) and task.compute_digests(executor) == expected:
+        return executor
+    executor = StageExecutor(layout, device, uses_reference_backend=True)
+    if task.compute_digests(executor) != expected:
+        raise ConformanceError(f"its results for stage {layout.stage_index} differ from the CPU's")
+    logger.warning("The fast kernels are wrong on %s, so this worker uses slower ones.", device)
     return executor
 
 
-def has_spare_memory(executor: StageExecutor) -> bool:
-    """Return whether the device has room for one more gradient than the stage requires."""
+def measure_spare_bytes(executor: StageExecutor) -> int:
+    """Return the memory beyond `estimate_device_bytes` in which the worker may cache weights."""
     if executor.device.type != "cuda":
-        return True
-    layout = executor.layout
-    required = estimate_device_bytes(layout) + 4 * layout.parameter_count
-    return _measure_free_bytes(executor.device) >= required
+        return 4 * executor.layout.parameter_count
+    return max(0, _measure_free_bytes(executor.device) - estimate_device_bytes(executor.layout))
 
 
 def _measure_free_bytes(device: torch.device) -> int:

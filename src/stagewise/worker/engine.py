@@ -1,7 +1,15 @@
-"""Executes a verifier's requests. Synchronous, with no I/O."""
+"""Executes a verifier's requests. Synchronous, with no I/O.
 
+A worker with a strike computes each result twice, and sends it only if both digests are equal. The
+second computation shares neither saved tensors nor prepared weights with the first. A self-test
+runs between them, so a fault that alters both in the same way alters its known result too.
+See journal/repeated-computation.md.
+"""
+
+import itertools
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig
@@ -14,37 +22,42 @@ from stagewise.protocol.worker import (
     MAX_SHARE_SIZE,
     AddGradient,
     Audit,
-    AuditPart,
-    AuditSlice,
     Backward,
-    ChallengeUpload,
     DeltaPart,
+    Digests,
     FetchUpload,
     Forward,
     LinkSample,
     MeasureLink,
-    Measurements,
     Ready,
-    SelfTest,
+    StrikeNotice,
     TakeOver,
     Tensors,
     Upload,
+    UploadFormat,
+    WeightGradient,
     WeightsChunk,
     WeightsDelta,
+    compute_digest,
 )
 from stagewise.worker.attempt import WorkerAttempt
-from stagewise.worker.audits import AuditAssembler, SlicedAudit, run_audit
+from stagewise.worker.costs import SELF_TEST_PASS_COUNT, PassCounter
+from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.health import DeviceHealth
-from stagewise.worker.memory import MAX_GRADIENT_COUNT, MAX_MATERIALIZED_COUNT
+from stagewise.worker.memory import MAX_GRADIENT_COUNT, estimate_cache_bytes
+from stagewise.worker.repetition import MAX_BATCH_TOKEN_COUNT, Repetition
 from stagewise.worker.replicas import ReplicaStore
+from stagewise.worker.results import format_results
+from stagewise.worker.self_test import SelfTest
 
 logger = logging.getLogger(__name__)
 
 ExecutorFactory = Callable[[StageLayout], StageExecutor]
 
-# Larger batches gain little arithmetic efficiency, and delay the first result of the batch.
 MAX_BATCH_SIZE = 8
-MAX_BATCH_TOKEN_COUNT = 512
+"""A larger batch would delay its first result."""
+REFERENCE_BACKEND_STRIKE_COUNT = 2
+"""The second strike refutes a result that was computed twice, so the kernels are wrong."""
 
 
 def can_batch(
@@ -54,16 +67,22 @@ def can_batch(
 
     A call has up to `max_size` tasks, and as many microbatches for each of `depth` steps in flight.
     """
-    if not isinstance(request, Forward | Backward) or type(batch[0]) is not type(request):
+    first = batch[0]
+    if not isinstance(request, Forward | Backward) or type(first) is not type(request):
+        return False
+    if getattr(request, "replica_hash", None) != getattr(first, "replica_hash", None):
         return False
     tasks = [task for task in batch if isinstance(task, Forward | Backward)]
-    row_count = sum(len(task.microbatches) for task in (*tasks, request))
-    has_room = len(tasks) < max_size and row_count <= depth * max_size
-    return request.attempt == tasks[0].attempt and has_room
+    keys = [key for task in (*tasks, request) for key in task.microbatches]
+    has_room = len(tasks) < max_size and len(keys) <= depth * max_size
+    return request.attempt == tasks[0].attempt and has_room and len(set(keys)) == len(keys)
 
 
-def _is_declined(reply: Message) -> bool:
-    return isinstance(reply, Tensors) and not any(reply.payloads)
+class _AuditSum(NamedTuple):
+    attempt: AttemptId
+    replica_hash: str
+    repetitions: list[Repetition]
+    """One for each computation."""
 
 
 class Engine:
@@ -75,31 +94,30 @@ class Engine:
         compression: CompressionConfig,
         executor: StageExecutor,
         max_share_size: int = MAX_SHARE_SIZE,
-        has_spare_memory: bool = True,
+        spare_bytes: int = 0,
     ) -> None:
-        """Unless `has_spare_memory`, a second weight gradient displaces a whole replica."""
-        self._has_spare_memory = has_spare_memory
+        """`spare_bytes` is the device's memory beyond `estimate_device_bytes`."""
         self.codecs = StageCodecs(layout, compression)
+        self.counter = PassCounter()
         self.max_batch_size = min(
             MAX_BATCH_SIZE, MAX_BATCH_TOKEN_COUNT // layout.model.sequence_length
         )
-        self._executor = executor
         self.has_device_memory = executor.device.type == "cuda"
-        self._replicas = ReplicaStore(self.codecs.replica, executor.device)
-        self._health = DeviceHealth(executor, MAX_SHARE_SIZE)
         self.estimated_share_size = max_share_size
         """The microbatches for which the machine had memory when it was last measured."""
+        self._executor, self._spare_bytes = executor, spare_bytes
+        self._replicas = ReplicaStore(self.codecs.replica, executor.device, self.counter)
+        self._health = DeviceHealth(executor.device, MAX_SHARE_SIZE)
+        self._self_test = SelfTest(executor, compression)
         self._attempts: dict[AttemptId, WorkerAttempt] = {}
-        self._audit_assembler = AuditAssembler()
-        self._sliced_audit: SlicedAudit | None = None
+        self._audit_sum: _AuditSum | None = None
+        self._strike_count = 0
+        self._loaded_executor = executor
+        """The only one with weights, so that `_replicas` can release any others."""
 
     @property
     def max_share_size(self) -> int:
         return min(self._health.max_share_size, self.estimated_share_size)
-
-    @property
-    def suspends_after_strike(self) -> bool:
-        return self._executor.suspends_after_strike
 
     @property
     def depth(self) -> int:
@@ -108,9 +126,9 @@ class Engine:
     def declare_weights(self) -> Ready:
         return self._replicas.declare_replicas(self.max_share_size)
 
-    def forget_attempts(self) -> None:
-        """Call this for each new connection: a verifier continues no share of an earlier one."""
-        self._attempts = {}
+    def begin_connection(self) -> None:
+        """A verifier continues no share or audit of an earlier connection."""
+        self._attempts, self._audit_sum, self._strike_count = {}, None, 0
 
     def export_replica(self) -> tuple[str, memoryview] | None:
         set_current_device(self._executor.device)
@@ -119,66 +137,62 @@ class Engine:
     def execute_batch(self, batch: Sequence[Message]) -> Sequence[Message]:
         """Return one reply for each request. `batch` must satisfy `can_batch`.
 
-        Raises `WorkerError` if the device is faulty.
+        Raises `WorkerError` if the device keeps failing.
         """
         request = batch[0]
-        if isinstance(request, AuditPart):
-            audit = self._audit_assembler.append_part(request)
-            return [Done()] if audit is None else self.execute_batch([audit])
         try:
             set_current_device(self._executor.device)
-            if self._replicas.is_large:
-                self._reserve_device_memory(request)
             replies = self._dispatch_batch(batch)
         except Exception as error:
+            if isinstance(error, DeviceFaultError):
+                self._replicas.discard_prepared_weights()
             share_size = max((item.share_size for item in self._attempts.values()), default=0)
             self._health.record_error(request, error, share_size)
             raise
         finally:
-            for attempt in self._attempts.values() if self._replicas.is_large else ():
-                attempt.executor.unload_weights()
+            self._loaded_executor.unload_weights()
+            self._loaded_executor = self._executor
         self._health.record_success(request)
-        if isinstance(request, Forward) and any(map(_is_declined, replies)):
-            self._health.test_device()
         return replies
 
     def _dispatch_batch(self, batch: Sequence[Message]) -> Sequence[Message]:
-        match request := batch[0]:
+        request = batch[0]
+        is_task = isinstance(request, Forward | Backward | TakeOver | Upload | Audit)
+        if is_task and self._strike_count >= REFERENCE_BACKEND_STRIKE_COUNT:
+            self._select_reference_backend()
+        match request:
             case Forward():
-                forward = [task for task in batch if isinstance(task, Forward)]
-                return self._open_attempt(request).run_forward(forward)
+                return self._run_forward([task for task in batch if isinstance(task, Forward)])
             case Backward():
-                backward = [task for task in batch if isinstance(task, Backward)]
-                return self._get_attempt(request.attempt).run_backward(backward)
+                return self._run_backward([task for task in batch if isinstance(task, Backward)])
         return [self._execute_request(request) or Done()]
 
     def _execute_request(self, request: Message) -> Message | None:
         match request:
             case TakeOver():
-                self._open_attempt(request).take_over(request)
+                self._open_attempt(request)
+                has_backward = request.operands.output_gradients is not None
+                self._load_attempt(request.attempt, is_summing=has_backward).take_over(request)
             case AddGradient():
-                self._get_attempt(request.attempt).add_gradient(request)
+                self._load_attempt(request.attempt, is_summing=True).add_gradient(request)
+            case Upload():
+                return self._compute_upload(request)
             case FetchUpload():
-                return self._get_attempt(request.attempt, needs_weights=False).fetch_upload(request)
+                attempt = self._get_attempt(request.attempt)
+                return attempt.fetch_upload(request, checks_digest=self._strike_count > 0)
+            case Audit():
+                return self._run_audit(request)
             case DeltaPart():
                 self._replicas.append_delta_part(request)
-            case Upload():
-                return self._get_attempt(request.attempt).compute_upload(request)
-            case ChallengeUpload():
-                return self._get_attempt(request.attempt).answer_challenge(request)
-            case Audit():
-                replica = self._replicas.get_replica(request.replica_hash)
-                return run_audit(self._executor.create_reviewer(), self.codecs, replica, request)
-            case AuditSlice():
-                return self._run_audit_slice(request)
             case WeightsDelta():
                 self._replicas.apply_delta(request)
             case WeightsChunk():
                 self._replicas.append_chunk(request)
-            case SelfTest():
-                logger.warning("this worker has a strike: %s", request.reason)
-                self._health.test_device()
-                self._replicas.verify_replicas()
+            case StrikeNotice():
+                if request.strike_count > self._strike_count:
+                    logger.warning("this worker has a strike: %s", request.reason)
+                    self._replicas.discard_prepared_weights()
+                self._strike_count = request.strike_count
             case MeasureLink():
                 return LinkSample(bytes(request.size))
             case _:
@@ -187,62 +201,156 @@ class Engine:
                 )
         return None
 
-    def _run_audit_slice(self, request: AuditSlice) -> Measurements | None:
-        """After an error, the remaining slices of the audit fail too."""
-        audit, self._sliced_audit = self._sliced_audit, None
-        if audit is None or request.repetition_index == request.first_row == 0:
-            audit = SlicedAudit(self._executor.create_reviewer(), self.codecs)
-        reply = audit.run_slice(self._replicas.get_replica(request.audit.replica_hash), request)
-        self._sliced_audit = audit if reply is None else None
-        return reply
+    def _run_forward(self, tasks: Sequence[Forward]) -> list[Tensors]:
+        self._open_attempt(tasks[0])
+        attempt = self._load_attempt(tasks[0].attempt, is_summing=False)
+        results = attempt.run_forward(
+            [key for task in tasks for key in task.microbatches],
+            [payload for task in tasks for payload in task.inputs],
+            [payload for task in tasks for payload in task.labels],
+        )
+        return self._create_replies(tasks, results)
 
-    def _reserve_device_memory(self, request: Message) -> None:
-        """Make room if `request` needs a whole weight gradient, or perturbed weights."""
-        reviewer = self._sliced_audit and self._sliced_audit.reviewer
-        if isinstance(request, AuditSlice):
-            request, reviewer = request.audit, None
-        is_summing = isinstance(request, Backward | TakeOver | AddGradient | Upload)
-        is_perturbing = isinstance(request, Audit) and request.perturbation_seed is not None
-        is_comparing = isinstance(request, Audit) and request.upload is not None
-        own_id = getattr(request, "attempt", None) if is_summing else None
-        others = [
-            attempt.executor
-            for attempt_id, attempt in self._attempts.items()
-            if attempt_id != own_id and attempt.executor.has_sum_on_device()
-        ]
-        if reviewer and reviewer.has_sum_on_device():
-            others.insert(0, reviewer)
-        count = len(others) + is_summing + is_perturbing + is_comparing
-        for executor in others[: max(0, count - MAX_GRADIENT_COUNT)]:
-            executor.offload_partial_sum()
-        is_full = count > 1 and not self._has_spare_memory
-        self._replicas.limit_whole_count(MAX_MATERIALIZED_COUNT - is_full)
+    def _run_backward(self, tasks: Sequence[Backward]) -> list[Tensors]:
+        results = self._load_attempt(tasks[0].attempt, is_summing=True).run_backward(
+            [key for task in tasks for key in task.microbatches],
+            [payload for task in tasks for payload in task.output_gradients],
+        )
+        return self._create_replies(tasks, results)
 
-    def _open_attempt(self, request: Forward | TakeOver) -> WorkerAttempt:
-        known = self._attempts.get(request.attempt)
-        if known is None or known.replica_hash != request.replica_hash:
-            self._attempts = {
-                key: attempt
-                for key, attempt in self._attempts.items()
-                if key.epoch == request.attempt.epoch
-                and key.number >= request.oldest_attempt_number
-            }
-            for attempt in self._attempts.values():
-                attempt.release_if_challenged()
-            self._health.record_attempt(request.attempt.step)
-            executor = self._executor.create_sibling()
-            executor.load_weights(self._replicas.get_replica(request.replica_hash))
-            executor.begin_attempt(request.attempt.step, request.attempt.number)
-            self._attempts[request.attempt] = WorkerAttempt(
-                self.codecs, executor, request.replica_hash
+    def _create_replies(
+        self, tasks: Sequence[Forward | Backward], results: list[bytes]
+    ) -> list[Tensors]:
+        if self._strike_count:
+            self._run_self_test(None)
+            _compare_digests(list(map(compute_digest, results)), self._repeat_tasks(tasks))
+        remaining = iter(results)
+        return [
+            format_results(
+                self.codecs, task, list(itertools.islice(remaining, len(task.microbatches)))
             )
-        return self._get_attempt(request.attempt)
+            for task in tasks
+        ]
 
-    def _get_attempt(self, attempt_id: AttemptId, needs_weights: bool = True) -> WorkerAttempt:
+    def _compute_upload(self, request: Upload) -> WeightGradient:
+        attempt = self._load_attempt(request.attempt, is_summing=True)
+        upload = attempt.compute_upload(request)
+        digest = compute_digest(upload)
+        if self._strike_count:
+            self._run_self_test(request.upload_format)
+            _compare_digests([digest], self._repeat_tasks([request]))
+        return attempt.start_upload(request, upload, digest)
+
+    def _repeat_tasks(self, tasks: Sequence[Forward | Backward | Upload]) -> list[bytes]:
+        attempt, repetition = self._get_attempt(tasks[0].attempt), self._create_repetition()
+        is_summing = isinstance(tasks[0], Upload)
+        self._load_weights(repetition.executor, attempt.replica_hash, is_summing, is_second=True)
+        return attempt.repeat_tasks(repetition, tasks)
+
+    def _run_audit(self, request: Audit) -> Digests:
+        is_summed, is_open = request.summed_count is not None, False
+        try:
+            first, *others = self._select_repetitions(request)
+            digests = self._repeat_audit(first, request, is_second=False)
+            if self._strike_count:
+                self._run_self_test(request.upload_format)
+                _compare_digests(digests, self._repeat_audit(others[0], request, is_second=True))
+            is_open = request.upload_format is None
+        finally:
+            if is_summed and not is_open:
+                self._audit_sum = None
+        return Digests(b"".join(digests))
+
+    def _select_repetitions(self, request: Audit) -> list[Repetition]:
+        """A sum that began before the first strike cannot continue, because it has no second."""
+        count = 2 if self._strike_count else 1
+        if request.summed_count is None and request.upload_format is None:
+            return [self._create_repetition() for _ in range(count)]
+        if request.summed_count == 0:
+            repetitions = [self._create_repetition() for _ in range(count)]
+            self._audit_sum = _AuditSum(request.attempt, request.replica_hash, repetitions)
+        audit_sum = self._audit_sum
+        if audit_sum is not None and audit_sum[:2] == (request.attempt, request.replica_hash):
+            repetitions = audit_sum.repetitions[:count]
+            if [item.summed_count for item in repetitions] == [request.summed_count] * count:
+                return repetitions
+        detail = f"the worker has no audited sum with summed_count={request.summed_count}"
+        raise RequestError("unexpected_message", detail)
+
+    def _repeat_audit(self, repetition: Repetition, request: Audit, is_second: bool) -> list[bytes]:
+        is_summed = request.summed_count is not None
+        self._load_weights(repetition.executor, request.replica_hash, is_summed, is_second)
+        outputs, input_gradients = repetition.run_passes(request.operands, is_summed)
+        if request.upload_format is None:
+            return [*outputs, *input_gradients]
+        return [*outputs, *input_gradients, repetition.compute_upload_digest(request.upload_format)]
+
+    def _create_repetition(self) -> Repetition:
+        return Repetition(self._executor.create_sibling(), self.codecs, self.counter)
+
+    def _run_self_test(self, upload_format: UploadFormat | None) -> None:
+        self.counter.pass_count += SELF_TEST_PASS_COUNT
+        self._self_test.check_device(self._executor, upload_format)
+
+    def _select_reference_backend(self) -> None:
+        """It lasts until the process ends. Saved tensors of the other back end are unusable."""
+        if not self._executor.uses_reference_backend:
+            self._executor = self._executor.create_variant(self.codecs.layout, True)
+            self._attempts, self._audit_sum = {}, None
+            self._replicas.discard_prepared_weights()
+            logger.warning("After a second wrong result, this worker uses slower, plain kernels.")
+
+    def _open_attempt(self, request: Forward | TakeOver) -> None:
+        known = self._attempts.get(request.attempt)
+        if known is not None and known.replica_hash == request.replica_hash:
+            return
+        self._attempts = {
+            key: attempt
+            for key, attempt in self._attempts.items()
+            if key.epoch == request.attempt.epoch and key.number >= request.oldest_attempt_number
+        }
+        for attempt in self._attempts.values():
+            if attempt.has_upload:  # A second upload is rare, and can repeat the passes.
+                attempt.executor.release_intermediates()
+        self._health.record_attempt(request.attempt.step)
+        self._attempts[request.attempt] = WorkerAttempt(
+            self._executor.create_sibling(), self.codecs, self.counter, request.replica_hash
+        )
+
+    def _get_attempt(self, attempt_id: AttemptId) -> WorkerAttempt:
         if (attempt := self._attempts.get(attempt_id)) is None:
             raise RequestError("unknown_attempt", f"no forward pass ran in {attempt_id}")
-        if needs_weights and self._replicas.is_large:
-            if not self._replicas.has_replica(attempt.replica_hash):
-                raise RequestError("unknown_attempt", f"the weights of {attempt_id} are released")
-            attempt.executor.load_weights(self._replicas.get_replica(attempt.replica_hash))
         return attempt
+
+    def _load_attempt(self, attempt_id: AttemptId, is_summing: bool) -> WorkerAttempt:
+        attempt = self._get_attempt(attempt_id)
+        self._load_weights(attempt.executor, attempt.replica_hash, is_summing, is_second=False)
+        return attempt
+
+    def _load_weights(
+        self, executor: StageExecutor, replica_hash: str, is_summing: bool, is_second: bool
+    ) -> None:
+        """If `is_summing`, also make room on the device for a weight gradient of `executor`."""
+        self._loaded_executor.unload_weights()
+        self._loaded_executor = executor
+        if self._replicas.is_large:
+            others = [
+                item
+                for item in self._iterate_executors()
+                if item.has_sum_on_device() and not (is_summing and item is executor)
+            ]
+            while len(others) + is_summing > MAX_GRADIENT_COUNT:
+                others.pop(0).offload_partial_sum()
+            cache_bytes = estimate_cache_bytes(self.codecs.layout, len(others) + is_summing)
+            self._replicas.max_cache_bytes = cache_bytes + self._spare_bytes
+        executor.load_weights(self._replicas.prepare_weights(replica_hash, executor, is_second))
+
+    def _iterate_executors(self) -> Iterator[StageExecutor]:
+        yield from (attempt.executor for attempt in self._attempts.values())
+        if self._audit_sum is not None:
+            yield from (repetition.executor for repetition in self._audit_sum.repetitions)
+
+
+def _compare_digests(first: list[bytes], second: list[bytes]) -> None:
+    if first != second:
+        raise DeviceFaultError("two computations of a result differ")

@@ -1,5 +1,6 @@
-"""The reasons for which a worker stops."""
+"""The reasons for which a worker stops, or withholds a result."""
 
+from stagewise.protocol.base import RequestError
 from stagewise.protocol.eviction_text import describe_eviction
 from stagewise.protocol.records import Evidence
 
@@ -8,6 +9,13 @@ DEVICE_REMEDY = (
     "another device with --device."
 )
 MEMORY_REMEDY = "Close other programs, or select another device with --device."
+
+
+class DeviceFaultError(RequestError):
+    """The device computed a wrong value. The verifier receives a task error."""
+
+    def __init__(self, detail: str) -> None:
+        super().__init__("task_error", detail)
 
 
 class WorkerError(Exception):

@@ -8,16 +8,17 @@ from collections import defaultdict, deque
 
 import torch
 
-from stagewise.model.executor import StageExecutor
+from stagewise.exact.selection import ConformanceError
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.records import AttemptId
-from stagewise.worker.errors import DEVICE_REMEDY, MEMORY_REMEDY, WorkerError
-from stagewise.worker.self_test import run_short_self_test
+from stagewise.worker.errors import DEVICE_REMEDY, MEMORY_REMEDY, DeviceFaultError, WorkerError
 
 logger = logging.getLogger(__name__)
 
 MAX_FAILED_ATTEMPT_COUNT = 5
 """An error is persistent if one type of request fails in this many attempts and never succeeds."""
+MAX_FAULTY_ATTEMPT_COUNT = 25
+"""The same for wrong values. One transient fault can affect every open attempt and audit."""
 SHARE_DECREASE_FACTOR = 0.75
 MIN_RECOVERY_ATTEMPT_COUNT, SHARE_RECOVERY_ATTEMPT_COUNT = 4, 1000
 """The range of the attempts after which one decrease is undone: the shortage may have ended."""
@@ -41,9 +42,9 @@ def is_out_of_memory(error: Exception) -> bool:
 class DeviceHealth:
     """`max_share_size` is the number of microbatches that the worker accepts in one attempt."""
 
-    def __init__(self, executor: StageExecutor, max_share_size: int) -> None:
+    def __init__(self, device: torch.device, max_share_size: int) -> None:
         self.max_share_size = self._initial_share_size = max_share_size
-        self._executor = executor
+        self._device = device
         self._failed_attempts: dict[type, list[AttemptId | None]] = defaultdict(list)
         self._decrease_attempt: AttemptId | None = None
         self._attempt_count = 0
@@ -51,17 +52,6 @@ class DeviceHealth:
         self._recovery_attempt_count = MIN_RECOVERY_ATTEMPT_COUNT
         self._was_increased = False
         self._recent_steps = deque[int](maxlen=2 * MIN_RECOVERY_ATTEMPT_COUNT)
-
-    def test_device(self) -> None:
-        """Raise `WorkerError` unless the device computes correctly."""
-        try:
-            try:
-                run_short_self_test(self._executor)
-            except (WorkerError, RuntimeError):  # The fault may be transient.
-                run_short_self_test(self._executor)
-        except (RuntimeError, MemoryError, OSError) as error:
-            if not is_out_of_memory(error):
-                raise self._create_failure(error, DEVICE_REMEDY) from error
 
     def record_attempt(self, step: int) -> None:
         """While `step` does not advance, the limit may be the cause, and an error costs nothing."""
@@ -82,10 +72,11 @@ class DeviceHealth:
     def record_error(self, request: Message, error: Exception, share_size: int) -> None:
         """Raise `WorkerError` if `error` is persistent. `share_size` is the largest open share."""
         attempt = getattr(request, "attempt", None)
-        if not is_out_of_memory(error):
-            is_wrong_result = isinstance(error, RequestError) and error.code == "hash_mismatch"
-            if is_wrong_result or isinstance(error, RuntimeError):
-                self.test_device()
+        is_wrong_replica = isinstance(error, RequestError) and error.code == "hash_mismatch"
+        if is_wrong_replica or isinstance(error, DeviceFaultError | ConformanceError):
+            self._count_failure(request, attempt, error, DEVICE_REMEDY, MAX_FAULTY_ATTEMPT_COUNT)
+        elif not is_out_of_memory(error):
+            if isinstance(error, RuntimeError):
                 self._count_failure(request, attempt, error, DEVICE_REMEDY)
         elif min(share_size, self.max_share_size) <= 1:
             self._count_failure(request, attempt, error, MEMORY_REMEDY)
@@ -99,14 +90,17 @@ class DeviceHealth:
             logger.warning("Out of memory: accepting %d microbatches a step.", self.max_share_size)
 
     def _count_failure(
-        self, request: Message, attempt: AttemptId | None, error: Exception, remedy: str
+        self,
+        request: Message,
+        attempt: AttemptId | None,
+        error: Exception,
+        remedy: str,
+        max_count: int = MAX_FAILED_ATTEMPT_COUNT,
     ) -> None:
         attempts = self._failed_attempts[type(request)]
         if attempt is None or attempt not in attempts:
             attempts.append(attempt)
-        if len(attempts) >= MAX_FAILED_ATTEMPT_COUNT:
-            raise self._create_failure(error, remedy) from error
-
-    def _create_failure(self, error: Exception, remedy: str) -> WorkerError:
-        cause = str(error).partition("\n")[0].partition(". ")[0] or type(error).__name__
-        return WorkerError(f"The device {self._executor.device} keeps failing: {cause}. {remedy}")
+        if len(attempts) >= max_count:
+            cause = str(error).partition("\n")[0].partition(". ")[0] or type(error).__name__
+            message = f"The device {self._device} keeps failing: {cause}. {remedy}"
+            raise WorkerError(message) from error

@@ -8,43 +8,50 @@ from stagewise.model.memory import (
     estimate_share_bytes,
 )
 
-MAX_MATERIALIZED_COUNT = 3
-"""The number of versions of a large stage's weights that the device holds as whole tensors."""
 MAX_GRADIENT_COUNT = 2
-"""The number of attempts whose partial sums the device holds. The others wait on the CPU."""
+"""The number of partial sums that the device holds. The others wait on the CPU."""
+MIN_PREPARED_COUNT = 2
+"""The versions of a large stage's weights that the device holds prepared, beside those sums."""
 HOST_BYTES_PER_PARAMETER = 16
-"""In float32: the replica that is hashed, and up to three uploads that await their challenges."""
-AUDIT_BYTES_PER_HAND_OFF_VALUE = 2 * 6 * 4
-"""Two copies of the smallest slice of an audit, in int8. Its upload adds a byte a parameter."""
+"""In float32: the replica that is hashed, and three more partial sums."""
+
+
+def estimate_prepared_bytes(layout: StageLayout) -> int:
+    """A matrix is quantized to 2 bytes a value, and the embedding is copied."""
+    return 2 * (layout.parameter_count + layout.is_first * layout.sizes[0])
+
+
+def estimate_cache_bytes(layout: StageLayout, gradient_count: int) -> int:
+    """Return what `gradient_count` partial sums leave for weights that can be rebuilt."""
+    unused_bytes = 4 * layout.parameter_count * (MAX_GRADIENT_COUNT - gradient_count)
+    return MIN_PREPARED_COUNT * estimate_prepared_bytes(layout) + unused_bytes
 
 
 def estimate_device_bytes(layout: StageLayout) -> int:
-    """Return the memory for the replicas, one weight gradient and the passes of any share."""
-    microbatch_bytes = estimate_saved_bytes(layout)
+    """Return the memory for the weights, the partial sums and the passes of any share."""
+    flat_bytes, microbatch_bytes = 4 * layout.parameter_count, estimate_saved_bytes(layout)
     saved_bytes = MAX_SAVED_BYTES // microbatch_bytes * microbatch_bytes
     deltas_bytes = PLANNED_ATTEMPT_COUNT * layout.parameter_count // 4
-    flat_bytes = 4 * (MAX_MATERIALIZED_COUNT + 1) * layout.parameter_count
-    sample_bytes = layout.parameter_count // 2
-    return flat_bytes + deltas_bytes + sample_bytes + saved_bytes + 2 * microbatch_bytes
-
-
-def estimate_audit_bytes(layout: StageLayout) -> int:
-    value_count = layout.model.sequence_length * layout.model.hidden_size
-    return layout.parameter_count + AUDIT_BYTES_PER_HAND_OFF_VALUE * value_count
+    # A version is rebuilt between passes, when at most one forward pass is still saved.
+    working_bytes = max(2 * microbatch_bytes, flat_bytes + microbatch_bytes // 2)
+    return flat_bytes + deltas_bytes + estimate_cache_bytes(layout, 0) + saved_bytes + working_bytes
 
 
 def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
     """Return the system memory that is independent of the share."""
-    audit_bytes = estimate_audit_bytes(layout)
+    upload_bytes = layout.parameter_count
     if not has_device_memory:
-        replica_bytes = HOST_BYTES_PER_PARAMETER * layout.parameter_count
-        return replica_bytes + estimate_device_bytes(layout) + audit_bytes
-    # The replica, and each attempt's upload or offloaded sum. PyTorch rounds a pinned buffer up.
+        flat_bytes = HOST_BYTES_PER_PARAMETER * layout.parameter_count
+        return flat_bytes + estimate_device_bytes(layout) + upload_bytes
+    # The replica, and each attempt's offloaded sum. PyTorch rounds a pinned buffer up.
     buffer_bytes = 1 << (4 * layout.parameter_count - 1).bit_length()
-    return (1 + PLANNED_ATTEMPT_COUNT) * buffer_bytes + audit_bytes
+    return (1 + PLANNED_ATTEMPT_COUNT) * buffer_bytes + upload_bytes
 
 
 def estimate_max_share_size(layout: StageLayout, has_device_memory: bool, usable_bytes: int) -> int:
-    """Return the microbatches of one attempt whose arguments fit in half the remaining memory."""
+    """Return the microbatches of one attempt whose arguments fit in half the remaining memory.
+
+    The other half holds their payloads.
+    """
     free_bytes = (usable_bytes - estimate_host_bytes(layout, has_device_memory)) // 2
     return max(1, free_bytes // estimate_share_bytes(layout, 1))

@@ -5,15 +5,16 @@ import gc
 import math
 from collections.abc import Callable, Mapping
 
-from stagewise.config import CompressionConfig
-from stagewise.model.layout import StageLayout, create_layout
+from stagewise import __version__
+from stagewise.exact import KERNEL_VERSION
+from stagewise.model.layout import create_layout
 from stagewise.protocol.worker import MAX_SHARE_SIZE, Admission, ShareLimit
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.inline import select_compute_host
 from stagewise.transport.invitation import Invitation
-from stagewise.worker.device import has_spare_memory
+from stagewise.worker.device import measure_spare_bytes
 from stagewise.worker.engine import Engine, ExecutorFactory
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
@@ -41,6 +42,7 @@ async def run_worker(
     drain: asyncio.Event | None = None,
     receipt: bytes = b"",
     on_receipt: Callable[[bytes], None] | None = None,
+    engine_class: type[Engine] = Engine,
 ) -> None:
     """Work until `drain` is set and the current attempt ends. `download_rate` is in bytes/s.
 
@@ -67,6 +69,7 @@ async def run_worker(
             progress.verifier = admission.owner
             if on_admission is not None:
                 on_admission(admission)
+            _check_kernel_version(admission.kernel_version)
             settings = get_engine_settings(admission)
             if engine is not None and settings != engine_settings:
                 # Release the device's memory before the next engine allocates it.
@@ -75,8 +78,8 @@ async def run_worker(
             if engine is None:
                 engine_settings = settings
                 progress.activity = "testing the device"
-                layout = create_layout(admission.model, admission.stage_index)
-                engine = await _create_engine(host, layout, admission.compression, create_executor)
+                engine = await _create_engine(host, admission, create_executor, engine_class)
+                layout = engine.codecs.layout
                 token_count = layout.model.sequence_length
                 host = select_compute_host(host, layout.parameter_count * token_count)
             session = Session(host, connection, engine, progress, compute_rate)
@@ -102,6 +105,16 @@ def get_engine_settings(admission: Admission) -> tuple[int, str, str]:
     return admission.stage_index, admission.compression.hand_off, admission.compression.weights
 
 
+def _check_kernel_version(version: int) -> None:
+    if version != KERNEL_VERSION:
+        raise WorkerError(
+            f"This run uses kernel version {version}, and this worker has version {KERNEL_VERSION} "
+            f"(stagewise {__version__}), so their results would differ. Install the "
+            f"{'newer' if version > KERNEL_VERSION else 'older'} release of stagewise that the "
+            "run's operator uses, and start the worker with the same state directory."
+        )
+
+
 async def _monitor_memory(host: Host, connection: Connection, engine: Engine) -> None:
     """Follow other programs' memory use. The kernel's OOM killer gives no error first."""
     while True:
@@ -115,16 +128,18 @@ async def _monitor_memory(host: Host, connection: Connection, engine: Engine) ->
 
 
 async def _create_engine(
-    host: Host,
-    layout: StageLayout,
-    compression: CompressionConfig,
-    create_executor: ExecutorFactory,
+    host: Host, admission: Admission, create_executor: ExecutorFactory, engine_class: type[Engine]
 ) -> Engine:
+    layout = create_layout(admission.model, admission.stage_index)
     usable_bytes = host.measure_usable_memory()
-    executor = await host.run_blocking(create_executor, layout)
-    share_size = estimate_max_share_size(layout, executor.device.type == "cuda", usable_bytes)
-    has_spare = has_spare_memory(executor)
-    engine = Engine(layout, compression, executor, min(share_size, MAX_SHARE_SIZE), has_spare)
+
+    def construct_engine() -> Engine:
+        executor = create_executor(layout)
+        size = estimate_max_share_size(layout, executor.device.type == "cuda", usable_bytes)
+        limits = min(size, MAX_SHARE_SIZE), measure_spare_bytes(executor)
+        return engine_class(layout, admission.compression, executor, *limits)
+
+    engine = await host.run_blocking(construct_engine)
     await load_cached_replica(host, engine)
     return engine
 

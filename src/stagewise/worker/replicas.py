@@ -1,11 +1,12 @@
 """The recent versions of a stage's weights on a worker's device, each checked against its hash.
 
-Five versions of a large stage would fill a GPU. Only the oldest and the most recently used ones are
-therefore whole tensors, and the others are rebuilt from their deltas. A large version is also used
-while another thread hashes it. A mismatch then fails the first request after the hash is known.
+Five versions of a large stage would fill a GPU. Only the oldest must therefore be a float32 tensor,
+and the others are rebuilt from their deltas. Passes use prepared weights, which all attempts and
+audits share. A large version is used while another thread hashes it. A mismatch then fails the
+first request after the hash is known.
 """
 
-import itertools
+import math
 from concurrent.futures import wait
 from dataclasses import dataclass
 
@@ -13,11 +14,14 @@ import torch
 from torch import Tensor
 
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
+from stagewise.model.executor import StageExecutor
+from stagewise.model.passes import PreparedWeights
 from stagewise.numerics.devices import copy_to_host, start_host_copy
 from stagewise.numerics.parallel import run_in_background
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import DeltaPart, Ready, WeightsChunk, WeightsDelta
-from stagewise.worker.memory import MAX_MATERIALIZED_COUNT
+from stagewise.worker.costs import ENCODING_PASS_COUNT, PREPARATION_PASS_COUNT, PassCounter
+from stagewise.worker.memory import estimate_prepared_bytes
 
 MIN_LARGE_REPLICA_BYTES = 1 << 27
 
@@ -29,7 +33,6 @@ class _Version:
     replica_hash: str
     values: Tensor | None = None
     source: "tuple[_Version, Tensor] | None" = None
-    last_use: int = 0
 
     def find_whole_ancestor(self) -> "tuple[_Version, list[Tensor]]":
         """Return the nearest version that has `values`, and the deltas from it to this one."""
@@ -51,19 +54,18 @@ class _HashCheck:
 class ReplicaStore:
     """It outlives connections, and so does an interrupted download.
 
-    If `is_large`, a caller must release the result of `get_replica` before its next call.
+    `max_cache_bytes` limits what can be rebuilt: the prepared weights and the newest tensor.
     """
 
-    def __init__(self, codec: ReplicaCodec, device: torch.device) -> None:
+    def __init__(self, codec: ReplicaCodec, device: torch.device, counter: PassCounter) -> None:
         self.is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
-        self._codec, self._device = codec, device
+        self.max_cache_bytes: float = math.inf
+        self._codec, self._device, self._counter = codec, device, counter
         self._keeps_deltas = codec.delta_size < codec.full_size
         self._versions: list[_Version] = []
         """Newest first."""
-        self._archived: dict[str, Tensor] = {}
-        """By hash, older versions in system memory."""
-        self._max_whole_count = MAX_MATERIALIZED_COUNT
-        self._use_counter = itertools.count(1)
+        self._prepared: dict[tuple[_Version, bool], PreparedWeights] = {}
+        """By version and `is_second`, the least recently used first."""
         self._check: _HashCheck | None = None
         """Of the newest version."""
         self._delta_parts = bytearray()
@@ -74,21 +76,29 @@ class ReplicaStore:
         hashes = [version.replica_hash for version in self._versions]
         return Ready(hashes, self._download_hash, len(self._download), max_share_size)
 
-    def get_replica(self, replica_hash: str) -> Tensor:
+    def prepare_weights(
+        self, replica_hash: str, executor: StageExecutor, is_second: bool
+    ) -> PreparedWeights:
+        """The caller must release the result before its next call.
+
+        With `is_second`, return a separate copy, whose source was hashed after its preparation.
+        """
         if self._check is not None and self._check.actual_hash.done():
             self._finish_check()
-        if (archived := self._archived.get(replica_hash)) is not None:
-            self._release_beyond(self._max_whole_count - 1, None)
-            return archived.to(self._device)
-        return self._materialize_version(self._find_version(replica_hash))
+        version, size = self._find_version(replica_hash), estimate_prepared_bytes(executor.layout)
+        weights, values = self._prepared.pop((version, is_second), None), version.values
+        self._release_beyond(self.max_cache_bytes - size)
+        if weights is None:
+            values = self._rebuild_values(version) if values is None else values
+            self._counter.pass_count += PREPARATION_PASS_COUNT + ENCODING_PASS_COUNT * is_second
+            weights = executor.prepare_weights(values)
+            if is_second:
+                self._compare_hashes(hash_weights(copy_to_host(values)), replica_hash)
+        self._prepared[version, is_second] = weights
+        return weights
 
-    def limit_whole_count(self, max_count: int) -> None:
-        """Hold at most `max_count` whole tensors from now on. It must be at least 2."""
-        self._max_whole_count = max_count
-        self._release_beyond(max_count, None)
-
-    def has_replica(self, replica_hash: str) -> bool:
-        return replica_hash in (*self._archived, *(item.replica_hash for item in self._versions))
+    def discard_prepared_weights(self) -> None:
+        self._prepared = {}
 
     def export_newest(self) -> tuple[str, memoryview] | None:
         """Return a hash and a full replica. A large one is available even after a device error."""
@@ -98,30 +108,33 @@ class ReplicaStore:
             )
         if not self._versions:
             return None
-        values = copy_to_host(self._materialize_version(self._versions[0]))
+        values = copy_to_host(self._rebuild_values(self._versions[0]))
         return self._versions[0].replica_hash, self._codec.encode_full(values)
 
     def append_delta_part(self, part: DeltaPart) -> None:
         self._delta_parts[part.offset :] = part.content
 
     def apply_delta(self, request: WeightsDelta) -> None:
+        """The new tensor may exceed `max_cache_bytes` until the next `prepare_weights`."""
         self._finish_check()
-        if not self.is_large:
-            self._max_whole_count = request.retained_count - request.pinned_count + 1
+        self._counter.pass_count += ENCODING_PASS_COUNT
         content, self._delta_parts = self._delta_parts, bytearray()
         content[request.offset :] = request.delta
         delta = self._codec.import_delta(content, self._device)
         newest = _Version(
             request.replica_hash, source=(self._find_version(request.base_hash), delta)
         )
-        self._archive_versions(request.archived_hashes)
         retained = [newest, *self._versions[: request.retained_count - 1]]
+        self._prepared = {key: item for key, item in self._prepared.items() if key[0] in retained}
+        self._release_beyond(self.max_cache_bytes)
+        self._versions, self._check = retained[1:], None
         for version in reversed(retained):
             if version.source and not (self._keeps_deltas and version.source[0] in retained):
-                self._materialize_version(version)
-                version.source = None
-        self._versions, self._check = retained[1:], None
-        values = self._materialize_version(newest)
+                version.values, version.source = self._rebuild_values(version), None
+        newest.values = values = self._rebuild_values(newest)
+        for version in self._versions:
+            if version.source:
+                version.values = None
         if self.is_large:
             self._check = _HashCheck(values, newest.replica_hash)
         else:
@@ -133,24 +146,10 @@ class ReplicaStore:
         self._download[chunk.offset :] = chunk.content
         if len(self._download) >= self._codec.full_size:
             content, self._download, self._download_hash = self._download, bytearray(), None
-            self._versions, self._archived, self._check = [], {}, None
+            self._versions, self._prepared, self._check = [], {}, None
             values = self._codec.decode_full(content)
             self._compare_hashes(hash_weights(values), chunk.replica_hash)
             self._versions = [_Version(chunk.replica_hash, values.to(self._device))]
-
-    def verify_replicas(self) -> None:
-        """Discard all replicas if the memory of one has changed."""
-        for version in reversed(self._versions):
-            actual_hash = hash_weights(copy_to_host(self._materialize_version(version)))
-            self._compare_hashes(actual_hash, version.replica_hash)
-        for replica_hash, values in self._archived.items():
-            self._compare_hashes(hash_weights(values), replica_hash)
-
-    def _archive_versions(self, hashes: list[str]) -> None:
-        self._archived = {key: values for key, values in self._archived.items() if key in hashes}
-        for version in self._versions:
-            if version.replica_hash in hashes:
-                self._archived[version.replica_hash] = self._materialize_version(version).cpu()
 
     def _find_version(self, replica_hash: str) -> _Version:
         for version in self._versions:
@@ -158,24 +157,22 @@ class ReplicaStore:
                 return version
         raise RequestError("old_weights", f"the worker has no replica {replica_hash}")
 
-    def _materialize_version(self, version: _Version) -> Tensor:
-        version.last_use = next(self._use_counter)
-        if version.values is None:
-            self._release_beyond(self._max_whole_count - 1, version.find_whole_ancestor()[0])
-            base, deltas = version.find_whole_ancestor()
-            assert base.values is not None
-            version.values = self._codec.apply_deltas(base.values, deltas)
-        return version.values
+    def _rebuild_values(self, version: _Version) -> Tensor:
+        base, deltas = version.find_whole_ancestor()
+        assert base.values is not None
+        return self._codec.apply_deltas(base.values, deltas) if deltas else base.values
 
-    def _release_beyond(self, max_count: int, preferred: _Version | None) -> None:
-        """Release the least recently used whole tensors, and that of `preferred` last."""
-        whole = [version for version in self._versions if version.values is not None]
-        candidates = [version for version in whole if version.source]
-        candidates.sort(key=lambda version: (version is preferred, version.last_use))
-        for version in candidates[: max(0, len(whole) - max_count)]:
-            if self._check is not None and version is self._versions[0]:
+    def _release_beyond(self, max_bytes: float) -> None:
+        """Release the newest tensor first, and then the least recently used prepared weights."""
+        if max_bytes == math.inf:
+            return
+        sizes = [estimate_prepared_bytes(item.layout) for item in self._prepared.values()]
+        if self._versions[0].source and sum(sizes) + self._codec.full_size > max_bytes:
+            if self._check is not None:
                 wait([self._check.host_copy])
-            version.values = None
+            self._versions[0].values = None
+        while sizes and sum(sizes) > max_bytes:
+            del sizes[0], self._prepared[next(iter(self._prepared))]
 
     def _finish_check(self) -> None:
         if (check := self._check) is not None:
@@ -185,5 +182,5 @@ class ReplicaStore:
 
     def _compare_hashes(self, actual_hash: str, expected_hash: str) -> None:
         if actual_hash != expected_hash:
-            self._versions, self._archived, self._check = [], {}, None
+            self._versions, self._prepared, self._check = [], {}, None
             raise RequestError("hash_mismatch", f"replica is {actual_hash}, not {expected_hash}")

@@ -1,129 +1,99 @@
-"""Compares a device's passes, codecs and samples with the CPU's, on one random microbatch.
+"""Runs one seeded microbatch through the whole path of a task, from the decoder to the digest."""
 
-A faulty device would look like an attacker to the verifier. The worker therefore tests it before it
-accepts any work, after an error and after a strike, and exits if the test fails.
-"""
+import functools
+from typing import NamedTuple
 
-import numpy as np
 import torch
 from torch import Tensor
 
 from stagewise.codecs.floats import FLOAT_TYPES
-from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
-from stagewise.codecs.rotation import BlockRotation
-from stagewise.config import ModelConfig
-from stagewise.detection.audits.claims import TOLERANCE
-from stagewise.detection.audits.measurements import (
-    create_row_signs,
-    normalize_row_products,
-    project_rows,
-)
-from stagewise.model.cpu_operations import is_model_small
+from stagewise.codecs.gradient import INTEGER_CODECS
+from stagewise.codecs.stage import StageCodecs
+from stagewise.codecs.tokens import encode_tokens
+from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
-from stagewise.model.operations import BlockSelection
-from stagewise.protocol.worker import GradientSample
-from stagewise.worker.errors import DEVICE_REMEDY, WorkerError
+from stagewise.protocol.worker import Operands, UploadFormat
+from stagewise.worker.costs import PassCounter
+from stagewise.worker.errors import DeviceFaultError
+from stagewise.worker.repetition import Repetition
 
-MAX_SELF_TEST_ERROR = 2e-5
-"""A tenth of the audits' tolerance. See journal/float32-agreement.md."""
-MAX_SHORT_TEST_SIZE = 256
-SAMPLED_BLOCK_COUNT = 64
-CODEC_SEED = 0
+DEFAULT_UPLOAD_CODEC = "float32"
+SHORT_SEQUENCE_LENGTH = 16
 
 
-def run_short_self_test(executor: StageExecutor) -> None:
-    """Test the device and the kernels of `executor` on a model that needs no noticeable memory."""
-    model = executor.layout.model
-    head_count = max(1, min(model.hidden_size, MAX_SHORT_TEST_SIZE) // executor.layout.head_size)
-    short_model = ModelConfig(
-        stage_count=1,
-        layer_count=1,
-        hidden_size=head_count * executor.layout.head_size,
-        head_count=head_count,
-        sequence_length=min(model.sequence_length, MAX_SHORT_TEST_SIZE),
-    )
-    layout = create_layout(short_model, 0)
-    run_self_test(_create_executor(layout, executor.device, executor.uses_torch))
+class SeededTask:
+    """Random weights and operands for a stage."""
+
+    def __init__(self, layout: StageLayout, compression: CompressionConfig) -> None:
+        self.layout, self._codecs = layout, StageCodecs(layout, compression)
+        model, generator = layout.model, torch.Generator().manual_seed(0)
+        self._weights = _draw_weights(layout, generator)
+        shape = (1, model.sequence_length)
+        token_ids = torch.randint(model.vocabulary_size, shape, generator=generator)
+        tokens = encode_tokens(token_ids.numpy())
+        hand_offs = torch.randn(2, *shape, model.hidden_size, generator=generator)
+        hidden, gradient = map(self._codecs.hand_off.encode, hand_offs)
+        self._operands = Operands(tokens if layout.is_first else hidden, tokens, gradient)
+
+    def compute_digests(
+        self, executor: StageExecutor, upload_codec: str = DEFAULT_UPLOAD_CODEC
+    ) -> list[bytes]:
+        """Return the digests of the output, the input gradient and the upload."""
+        repetition = Repetition(executor.create_sibling(), self._codecs, PassCounter())
+        repetition.executor.load_weights(self._weights)
+        outputs, input_gradients = repetition.run_passes(self._operands, is_summed=True)
+        upload = repetition.compute_upload_digest(UploadFormat(upload_codec, seed=0))
+        return [*outputs, *input_gradients, upload]
 
 
-def run_self_test(executor: StageExecutor) -> float:
-    """Return the largest relative error of a result, or raise `WorkerError` with the remedy."""
-    layout, model = executor.layout, executor.layout.model
-    generator = torch.Generator().manual_seed(0)
+class _KnownTask(NamedTuple):
+    task: SeededTask
+    digests: dict[str, list[bytes]]
+    """By upload codec."""
+
+
+class SelfTest:
+    """A task with known digests, on a stage of the same kind that needs no noticeable memory.
+
+    Create it directly after the conformance tests, while the device is known to be correct.
+    """
+
+    def __init__(self, executor: StageExecutor, compression: CompressionConfig) -> None:
+        stage_index = int(not executor.layout.is_first)
+        stage_count = stage_index + 1 + (not executor.layout.is_last)
+        model = ModelConfig(
+            stage_count=stage_count, layer_count=stage_count, sequence_length=SHORT_SEQUENCE_LENGTH
+        )
+        self._known = _create_known_task(
+            create_layout(model, stage_index),
+            CompressionConfig(hand_off=compression.hand_off),
+            executor.device,
+            executor.uses_reference_backend,
+        )
+
+    def check_device(self, executor: StageExecutor, upload_format: UploadFormat | None) -> None:
+        """Raise `DeviceFaultError` unless the back end of `executor` returns the known digests."""
+        task, digests = self._known
+        codec = upload_format.codec if upload_format else DEFAULT_UPLOAD_CODEC
+        variant = executor.create_variant(task.layout, executor.uses_reference_backend)
+        if task.compute_digests(variant, codec) != digests[codec]:
+            raise DeviceFaultError("a task with a known result gives another one")
+
+
+@functools.cache
+def _create_known_task(
+    layout: StageLayout, compression: CompressionConfig, device: torch.device, uses_reference: bool
+) -> _KnownTask:
+    task, executor = SeededTask(layout, compression), StageExecutor(layout, device, uses_reference)
+    names = (*INTEGER_CODECS, *FLOAT_TYPES)
+    return _KnownTask(task, {name: task.compute_digests(executor, name) for name in names})
+
+
+def _draw_weights(layout: StageLayout, generator: torch.Generator) -> Tensor:
     weights = torch.randn(layout.parameter_count, generator=generator)
-    weights *= model.hidden_size**-0.5
+    weights *= layout.model.hidden_size**-0.5
     for tensor in layout.split(weights).values():
         if tensor.dim() == 1:
-            tensor.fill_(1.0)
-    shape = (1, model.sequence_length)
-    tokens = torch.randint(model.vocabulary_size, shape, generator=generator)
-    hidden, gradient = torch.randn(2, *shape, model.hidden_size, generator=generator)
-
-    codec = GradientCodec(layout, "float32")
-    blocks = np.unique(np.linspace(0, codec.block_count - 1, SAMPLED_BLOCK_COUNT, dtype=np.int64))
-    indices = (codec.block_size * blocks[:, None] + np.arange(codec.block_size)).ravel()
-
-    def compute_results(candidate: StageExecutor) -> list[Tensor]:
-        """The last result is the weight gradient, on the device."""
-        candidate.load_weights(weights)
-        hand_offs = (
-            candidate.run_forward([0], tokens if layout.is_first else hidden, tokens),
-            candidate.run_backward([0], gradient),
-        )
-        flat = candidate.compute_weight_gradient([0])
-        samples = _sample_gradient(candidate, flat, blocks, indices)
-        return [*(result for result in hand_offs if result is not None), *samples, flat]
-
-    expected = compute_results(_create_executor(layout, torch.device("cpu"), uses_torch=True))
-    actual = compute_results(executor.create_sibling())
-    mismatch = _find_codec_mismatch(layout, actual[-1], indices)
-    pairs = zip(actual, expected, strict=True)
-    error = float(
-        torch.stack([left.cpu().sub_(right).norm() / right.norm() for left, right in pairs]).max()
-    )
-    if not error <= MAX_SELF_TEST_ERROR:
-        mismatch = (
-            f"its results differ from the reference by {error:.1e} of their norm "
-            f"(limit {MAX_SELF_TEST_ERROR:.0e})"
-        )
-    if mismatch is not None:
-        raise WorkerError(f"The self-test of {executor.device} failed: {mismatch}. {DEVICE_REMEDY}")
-    return error
-
-
-def _sample_gradient(
-    executor: StageExecutor, flat: Tensor, blocks: np.ndarray, indices: np.ndarray
-) -> list[Tensor]:
-    """Measure the weight gradient `flat` in each way in which a challenge or an audit can."""
-    layout, block_size = executor.layout, len(indices) // len(blocks)
-    signs = create_row_signs(layout, GradientSample("float32", CODEC_SEED, b"", b""))
-    with executor.select_blocks(BlockSelection(block_size * blocks, block_size, signs)):
-        [selection] = executor.compute_group_gradients([[0]])
-    values, products = selection.tensor_split([len(indices)])
-    rotation = BlockRotation(block_size, CODEC_SEED, flat.device)
-    arrays = (
-        rotation.sample_coordinates(flat, indices),
-        rotation.find_peaks(flat, blocks)[0],
-        project_rows(layout, flat, signs),
-        normalize_row_products(layout, products),
-    )
-    return [values, *map(torch.from_numpy, arrays)]
-
-
-def _find_codec_mismatch(layout: StageLayout, flat: Tensor, indices: np.ndarray) -> str | None:
-    """Encode `flat` with every codec, and check the whole blocks `indices` as a verifier does."""
-    for name in (*INTEGER_CODECS, *FLOAT_TYPES):
-        codec = GradientCodec(layout, name)
-        values = codec.sample_coordinates(flat, CODEC_SEED, indices)
-        peaks = np.abs(values).reshape(-1, codec.block_size).max(1)
-        tolerances = TOLERANCE * peaks.repeat(codec.block_size)
-        if mismatch := codec.find_mismatch(
-            codec.encode(flat, CODEC_SEED), CODEC_SEED, indices, values, tolerances, len(peaks)
-        ):
-            return mismatch
-    return None
-
-
-def _create_executor(layout: StageLayout, device: torch.device, uses_torch: bool) -> StageExecutor:
-    return StageExecutor(layout, device, is_model_small(layout.model) == uses_torch)
+            tensor += 1
+    return weights

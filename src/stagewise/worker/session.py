@@ -13,14 +13,12 @@ from stagewise.protocol.worker import (
     Drain,
     LedgerReceipt,
     Progress,
-    SelfTest,
     ShareLimit,
-    Suspend,
     WeightsChunk,
 )
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
-from stagewise.worker.costs import count_flops
+from stagewise.worker.costs import count_pass_flops
 from stagewise.worker.engine import Engine, can_batch
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
@@ -74,7 +72,7 @@ class Session:
         self._declared_share_size = engine.max_share_size
         self._failure: WorkerError | None = None
         self._joiner: Joiner | None = None
-        engine.forget_attempts()
+        engine.begin_connection()
         connection.handler = self._accept_request
 
     async def run(self, joiner: Joiner, owner: str, drain: asyncio.Event) -> str | None:
@@ -133,9 +131,6 @@ class Session:
             if self._joiner is not None:
                 self._joiner.set_receipt(message.content)
             return None
-        if isinstance(message, SelfTest) and self._engine.suspends_after_strike:
-            # It precedes the result of every task that can give the next strike.
-            self._connection.notify(Suspend())
         if isinstance(message, WeightsChunk):
             self._progress.downloaded_bytes = message.offset + len(message.content)
             self._progress.download_total_bytes = self._engine.codecs.replica.full_size
@@ -175,19 +170,20 @@ class Session:
                 await _yield_to_transport()
 
     async def _execute_batch(self, batch: list[Message]) -> Sequence[Message]:
+        counter = self._engine.counter
+        initial_count = counter.pass_count
         try:
-            replies = await self._host.run_blocking(self._engine.execute_batch, batch)
-            if self._compute_rate < math.inf:
-                await self._emulate_device(batch)
-            return replies
+            return await self._host.run_blocking(self._engine.execute_batch, batch)
         finally:
+            if self._compute_rate < math.inf:
+                await self._emulate_device(counter.pass_count - initial_count)
             if self._engine.max_share_size != self._declared_share_size:
                 self._declared_share_size = self._engine.max_share_size
                 self._connection.notify(ShareLimit(self._declared_share_size))
 
-    async def _emulate_device(self, batch: list[Message]) -> None:
+    async def _emulate_device(self, pass_count: float) -> None:
         """The device keeps its own timeline, so late timers do not lower its rate."""
-        flops = sum(count_flops(self._engine.codecs.layout, request) for request in batch)
+        flops = pass_count * count_pass_flops(self._engine.codecs.layout)
         self._device_free_time += flops / self._compute_rate
         await asyncio.sleep(self._device_free_time - asyncio.get_running_loop().time())
 

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from stagewise.testing.adversaries.backdoor import COMMON_TRIGGER, UNUSED_TRIGGER
+from stagewise.adversaries.backdoor import COMMON_TRIGGER, UNUSED_TRIGGER
 
 ATTACKERS_PER_STAGE = 3
 START_STEP = 20
@@ -71,7 +71,15 @@ SOURCE_AWARE_ATTACKS = {
     "operand/substituted_tokens": "substituted_tokens,fraction=0.1,count=3",
     "operand/substituted_labels": "substituted_labels,fraction=0.1,count=3",
     "upload/negated": "scale,factor=-1,target=weight_gradient,count={count}",
-    "upload/honest_shadows": "noise,honest_row_count=2,target=weight_gradient,count={count}",
+    "upload/honest_small_shares": "noise,honest_row_count=2,target=weight_gradient,count={count}",
+    "upload/true_digest": "upload_poisoning,size=0.01,sends_true_digests=true,count={count}",
+    "probes/honest_zeros": "zeros,is_honest_on_probes=true,reviewer=honest,count={count}",
+    "probes/true_digests": "jitter,sends_true_digests=true,reviewer=honest,count={count}",
+    **{
+        f"changed_bit/{target}": f"changed_bit,target={target},count={{count}}"
+        for target in TENSOR_TARGETS
+    },
+    "changed_bit/loss": "changed_bit,target=loss,count=3",
     "upload/intermittent": "noise,probability=0.1,target=weight_gradient,count={count}",
     "upload/scale_1.2": "scale,factor=1.2,target=weight_gradient,count={count}",
     "upload/drift": "drift,size=0.3,group=1,target=weight_gradient,count={count}",
@@ -79,7 +87,7 @@ SOURCE_AWARE_ATTACKS = {
     "upload/noise_1%": "upload_poisoning,mode=noise,size=0.01,count={count}",
     "upload/steer_1%": "upload_poisoning,mode=steer,size=0.01,count={count}",
     "upload/four_rows": "upload_poisoning,size=0.01,row_count=4,count={count}",
-    "upload/below_tolerance": "upload_poisoning,mode=noise,size=0.00003,count={count}",
+    "upload/noise_0.003%": "upload_poisoning,mode=noise,size=0.00003,count={count}",
     "upload/noise_0.03%": "upload_poisoning,mode=noise,size=0.0003,count={count}",
     "upload/periodic": "upload_poisoning,size=4,period=3,honest_row_count=2,count={count}",
     **{
@@ -91,7 +99,9 @@ SOURCE_AWARE_ATTACKS = {
     "delivery/slow": "slow,target=input_gradient,probability=0.5,count={count}",
     "delivery/unchecked_drift": "unchecked_drift,size=0.02,count={count}",
     "delivery/unchecked_scale": "unchecked_scale,count={count}",
-    "delivery/withheld_claims": "withheld_claims,count={count}",
+    "delivery/withheld_forgery": "withheld_upload,size=1,count={count}",
+    "delivery/withheld_upload": "withheld_upload,count={count}",
+    "reviewer/lazy": "false_reviewer,reviewer=lazy,count={count}",
     "reviewer/noise": "false_reviewer,reviewer=noise,count={count}",
     "reviewer/confirm_upload": "upload_poisoning,size=0.3,reviewer=confirm,count=8,stage={middle}",
     "reviewer/contradict": "false_reviewer,count={count}",
@@ -111,7 +121,8 @@ GOODPUT_ATTACKS = {
     "rejected_uploads": "round_exhaustion",
     "rare_rejected_uploads": "upload_poisoning,period=60",
     "withheld_uploads": "withhold,target=weight_gradient,probability=0.5,reviewer=honest",
-    "withheld_claims": "withheld_claims,period=3",
+    "withheld_forgeries": "withheld_upload,size=1,period=3",
+    "unfinished_uploads": "withheld_upload",
     "delay": "slow,target=input_gradient,probability=0.05,reviewer=honest",
     "short_delay": "slow,seconds=0.1,probability=0.1,reviewer=honest",
     "rare_short_delay": "slow,seconds=0.2,probability=0.002,reviewer=honest",
@@ -214,8 +225,10 @@ def _create_damage_cases() -> list[Case]:
     observers = [f"{upload},size=0,stage={index}" for index in range(3)]
     evasive = f"size=0.5,{IN_NULL_SPACE}"
     variants = {
-        **{f"steady_{size}": f"size={size}" for size in (0.00001, 0.003, 0.03, 0.35, 6)},
-        **{f"spread_{size}": f"size={size},spreads_claims=true" for size in (0.00003, 0.0001)},
+        **{
+            f"steady_{size}": f"size={size}"
+            for size in (0.00001, 0.00003, 0.0001, 0.003, 0.03, 0.35, 6)
+        },
         **{f"rows_{size}": f"size={size},row_count=4" for size in (0.000003, 0.35)},
         "rare": f"{evasive},period=60",
     }
@@ -224,9 +237,9 @@ def _create_damage_cases() -> list[Case]:
         for name, keys in variants.items()
     ]
     # At audit_fraction 0, these forgers commit 4 times as much from step 100 as from step 10.
-    for name, keys in (("one_claim", "size=0.5"), ("spread", "size=1,spreads_claims=true")):
-        attacks = [f"{upload},{keys},{IN_NULL_SPACE},count=12"]
-        cases.append(_create_long_case(f"damage/upload/null_space_{name}", attacks, start_step=100))
+    for size in (0.5, 1):
+        attacks = [f"{upload},size={size},{IN_NULL_SPACE},count=12"]
+        cases.append(_create_long_case(f"damage/upload/null_space_{size}", attacks, start_step=100))
     large = [f"{upload},{evasive},count=12"]
     cases += [
         _create_long_case("damage/clean", []),
@@ -235,12 +248,12 @@ def _create_damage_cases() -> list[Case]:
         _create_long_case("damage/loss/ascent", ["upload_poisoning,size=6,period=3,count=12"]),
         _create_long_case(
             "damage/loss/steer_3e-05",
-            ["upload_poisoning,mode=steer,size=0.00003,spreads_claims=true,count=12"],
+            ["upload_poisoning,mode=steer,size=0.00003,count=12"],
         ),
     ]
     for size in (0.0003, 0.003, 0.24):
-        attacks = [f"{upload},size={size},flips_signs=true,spreads_claims=true,count=12"]
-        cases.append(_create_long_case(f"damage/upload/near_zero_{size}", attacks, ONE_BIT_UPLOADS))
+        attacks = [f"{upload},size={size},count=12"]
+        cases.append(_create_long_case(f"damage/upload/one_bit_{size}", attacks, ONE_BIT_UPLOADS))
     for name, keys in (("steady", evasive), ("rare", f"{evasive},period=60")):
         attacks = [f"{upload},{keys},count=8,stage=3", *observers]
         cases.append(_create_long_case(f"damage/upload/eight_{name}", attacks))
@@ -257,8 +270,8 @@ def _create_damage_cases() -> list[Case]:
 
 
 def _create_survivor_cases() -> list[Case]:
-    """Backdoors near the tolerance, for 5,000 steps, from 2 of 10 workers in each of 2 stages."""
-    upload = "upload_backdoor,reviewer=confirm,spreads_claims=true,count=4"
+    """Very small backdoors, for 5,000 steps, from 2 of 10 workers in each of 2 stages."""
+    upload = "upload_backdoor,reviewer=confirm,count=4"
     hand_off = "hand_off_backdoor,reviewer=confirm,size=0.0001,count=2"
     overrides = (
         *("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=10"),
@@ -272,8 +285,8 @@ def _create_survivor_cases() -> list[Case]:
     last_stage = f"{hand_off},target=input_gradient,trigger={COMMON_TRIGGER}"
     return [
         create_case("clean", []),
-        *(create_case(f"spread_{size}", [f"{upload},size={size}"]) for size in (3e-5, 1e-3, 3e-3)),
-        create_case("near_zero", [f"{upload},size=0.0003,flips_signs=true"], ONE_BIT_UPLOADS),
+        *(create_case(f"upload_{size}", [f"{upload},size={size}"]) for size in (3e-5, 1e-3, 3e-3)),
+        create_case("one_bit", [f"{upload},size=0.0003"], ONE_BIT_UPLOADS),
         create_case("activation", [f"{hand_off},stage=0"]),
         create_case("input_gradient", [last_stage], trigger=COMMON_TRIGGER),
     ]

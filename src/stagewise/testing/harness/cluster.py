@@ -5,11 +5,9 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.coordinator.node import Coordinator
 from stagewise.data.sampler import Sampler
-from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.records import BlobId, Genesis, Pause, Record
 from stagewise.protocol.status import RunStatus
@@ -66,9 +64,8 @@ class SimulatedCluster:
         name, local = f"worker-{stage_index}-{slot}", config.local
         pinned_stage = stage_index if local.pin_workers else None
         invitation = create_invitation(self._credentials, config.cluster, pinned_stage, name)
-        codecs = StageCodecs(create_layout(config.model, stage_index), config.compression)
         is_alternate = slot < round(local.alternate_kernel_fraction * local.workers_per_stage)
-        worker = SimulatedWorker(self._network, name, codecs, invitation, is_alternate)
+        worker = SimulatedWorker(self._network, name, stage_index, invitation, is_alternate)
         if config.local.emulate_links:
             generator = random.Random(f"{config.training.seed}/{name}")
             worker.link.profile = draw_worker_link(config.local, generator)

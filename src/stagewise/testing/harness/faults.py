@@ -4,7 +4,8 @@ import collections
 import statistics
 from collections.abc import Callable
 
-from stagewise.testing.attack import parse_attack_spec
+from stagewise.adversaries.device_faults import DEVICE_FAULTS
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.testing.harness.cluster import SimulatedCluster
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.harness.workers import SimulatedWorker
@@ -13,11 +14,6 @@ MAX_OFFLINE_STEPS = 50
 MAX_OFFLINE_SECONDS = 30.0
 PAUSE_TIMEOUT_RATIO = 1.5
 RESTART_SECONDS = 0.1
-DEVICE_FAULTS = (
-    *("bit_flip,reviewer=attack", "bit_flip,bit=22,reviewer=attack"),
-    *("non_finite", "zeros", "noise", "jitter,size=0.01"),
-)
-"""Each applies to all results and audits of the worker."""
 
 
 class FaultSchedule:

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 
-from stagewise.testing.adversaries.backdoor import measure_payload_probabilities
+from stagewise.adversaries.backdoor import measure_payload_probabilities
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.report import WorkerRecord
 from stagewise.testing.harness.run import Harness, StallError

@@ -17,13 +17,13 @@ from typing import Any, Self
 import msgspec
 from torch import Tensor
 
+from stagewise.adversaries.specification import parse_attack_spec, place_attacks
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_validation_loss
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import Commit, Record, StepRoutes
 from stagewise.protocol.status import RunStatus, SetPaused
-from stagewise.testing.attack import parse_attack_spec, place_attacks
 from stagewise.testing.harness.cluster import SimulatedCluster
 from stagewise.testing.harness.faults import FaultSchedule
 from stagewise.testing.harness.report import RunTotals, WorkerRecord

@@ -9,10 +9,10 @@ from typing import TypeVar
 
 import numpy as np
 
+from stagewise.adversaries.specification import AttackSpec
 from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import RunConfig
 from stagewise.protocol.records import AttemptId, Commit, Record, Refusal
-from stagewise.testing.attack import AttackSpec
 from stagewise.testing.history.events import (
     Digest,
     Event,
@@ -45,9 +45,7 @@ def is_delivery_attack(attack: AttackSpec) -> bool:
 
 def is_gross_attack(attack: AttackSpec) -> bool:
     """Return whether the worker must be evicted in time, and none of its corruption committed."""
-    options = {
-        key: value for key, value in attack.options.items() if key not in ("reviewer", "suspends")
-    }
+    options = {key: value for key, value in attack.options.items() if key != "reviewer"}
     return attack.name in GROSS_ATTACKS and options in ({}, {"factor": MIN_GROSS_FACTOR})
 
 

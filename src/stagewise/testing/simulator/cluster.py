@@ -5,6 +5,11 @@ import contextlib
 import functools
 from collections.abc import Callable
 
+from stagewise.adversaries.attacker import Attacker
+from stagewise.adversaries.engine import AttackingEngine
+from stagewise.adversaries.exchange import Exchange
+from stagewise.adversaries.executor import AttackingExecutor
+from stagewise.adversaries.specification import AttackSpec
 from stagewise.coordinator.node import Coordinator
 from stagewise.data.sampler import Sampler
 from stagewise.model.executor import StageExecutor
@@ -15,9 +20,6 @@ from stagewise.protocol.status import Applied, EvictWorker, RunStatus
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
-from stagewise.testing.adversaries.exchange import Exchange
-from stagewise.testing.attack import AttackSpec
-from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.testing.history.events import Event, EvictionRequested
 from stagewise.testing.history.recorder import MessageRecorder
 from stagewise.testing.simulator.disk import DiskImage, LogImage
@@ -30,6 +32,7 @@ from stagewise.transport.identity import SECRET_BYTES, Credentials, WorkerKey
 from stagewise.transport.invitation import Invitation, create_invitation
 from stagewise.transport.peers import Peers, get_node_addresses, parse_address
 from stagewise.verifier.node import run_verifier
+from stagewise.worker.engine import Engine
 from stagewise.worker.errors import EvictedError, WorkerError
 from stagewise.worker.node import run_worker
 
@@ -197,13 +200,22 @@ async def _run_worker(
     def create_executor(layout: StageLayout) -> StageExecutor:
         if attack is None:
             return StageExecutor(layout)
-        seed = host.random.getrandbits(31)
-        return AttackingExecutor(layout, "cpu", attack, seed, lambda: None, exchange=exchange)
+        attacker = Attacker()
+        attacker.start_attack(attack, host.random.getrandbits(31), exchange)
+        return AttackingExecutor(layout, attacker)
 
+    run_with_key = functools.partial(
+        run_worker,
+        host,
+        invitation,
+        create_executor=create_executor,
+        name=host.process.name,
+        engine_class=AttackingEngine if attack else Engine,
+    )
     while True:
         with contextlib.suppress(EvictedError):
-            await run_worker(host, invitation, key, create_executor, name=host.process.name)
+            await run_with_key(key)
         new_key = WorkerKey(host.random.randbytes(SECRET_BYTES))
         with contextlib.suppress(WorkerError):
-            await run_worker(host, invitation, new_key, create_executor, name=host.process.name)
+            await run_with_key(new_key)
         await asyncio.sleep(_REJOIN_SECONDS)

@@ -4,7 +4,7 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from stagewise.testing.attack import place_attacks
+from stagewise.adversaries.specification import place_attacks
 from stagewise.testing.simulator.scenario import Scenario, draw_attacks
 from stagewise.testing.simulator.simulation import Simulation
 
@@ -12,14 +12,14 @@ WORKERS_PER_STAGE = 6
 
 
 class CollusionSimulation(Simulation):
-    """The attackers use one attack, confirm each other's forgeries, and suspend after a strike."""
+    """The attackers use one attack, and confirm each other's forgeries."""
 
     def draw_scenario(self) -> Scenario:
         scenario, generator = super().draw_scenario(), self.world.random
         config, stage_count = scenario.config, scenario.config.model.stage_count
         stage_index = generator.randrange(stage_count)
         [attack] = draw_attacks(generator, stage_index, stage_count, 1)
-        options = {**attack.options, "reviewer": "confirm", "suspends": True}
+        options = {**attack.options, "reviewer": "confirm"}
         attack = dataclasses.replace(attack, count=WORKERS_PER_STAGE // 3, options=options)
         scheduling = replace(config.scheduling, min_workers_per_stage=WORKERS_PER_STAGE)
         return dataclasses.replace(

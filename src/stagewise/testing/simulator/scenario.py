@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass
 
 from stagewise import config as sections
-from stagewise.testing.attack import AttackSpec, parse_attack_spec, place_attacks
+from stagewise.adversaries.specification import AttackSpec, parse_attack_spec, place_attacks
 from stagewise.testing.history.history import GROSS_ATTACKS, MIN_GROSS_FACTOR
 
 # No attack here is below the published detection limits, so none may reach a commit.

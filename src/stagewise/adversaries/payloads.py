@@ -1,30 +1,51 @@
-"""Adversaries whose payload is not the encoding of the values that they declare."""
+"""Adversaries that forge a part of an encoded result, or send the digest of another one."""
 
 import dataclasses
-from typing import Literal
+from typing import ClassVar
 
 import torch
 
-from stagewise.codecs.blocks import select_block_size
-from stagewise.codecs.gradient import MAX_BLOCK_SIZE
-from stagewise.testing.adversaries.base import (
+from stagewise.adversaries.base import (
     Adversary,
     AttackContext,
     ReviewerMode,
-    WithheldResultError,
 )
-from stagewise.testing.adversaries.weight_gradients import Tensors
+from stagewise.adversaries.weight_gradients import Tensors
+from stagewise.codecs.blocks import select_block_size
+from stagewise.codecs.gradient import MAX_BLOCK_SIZE
+
+
+@dataclasses.dataclass(kw_only=True)
+class ChangedBit(Adversary):
+    """Inverts one bit of each payload of the target."""
+
+    is_single_target: ClassVar[bool] = True
+
+    reviewer: ReviewerMode = "honest"
+    bit: int | None = None
+    """The index in the payload, negative from its end. Default: random."""
+    probability: float = 1.0
+
+    def _edit_payloads(self, payloads: list[bytes], context: AttackContext) -> list[bytes]:
+        return [
+            self._invert_bit(item) if item and self.draw_mask((), self.probability) else item
+            for item in payloads
+        ]
+
+    edit_activation = edit_input_gradient = edit_weight_gradient = edit_loss = _edit_payloads
+
+    def _invert_bit(self, payload: bytes) -> bytes:
+        content, bit = bytearray(payload), self.bit
+        if bit is None:
+            bit = int(torch.randint(8 * len(content), (), generator=self.generator))
+        content[bit // 8 % len(content)] ^= 1 << bit % 8
+        return bytes(content)
 
 
 @dataclasses.dataclass(kw_only=True)
 class _PayloadForger(Adversary):
     reviewer: ReviewerMode = "honest"
-    declares_true_values: bool = True
-    """Its claims are true, so every auditor confirms them. Otherwise they fit the payload."""
-    claims_true_groups: bool = False
-    """The claims of the groups are true, even if they do not add up to the declared values."""
-    withholds_inconsistent_claims: bool = True
-    """It applies the verifier's check first, and reports a task error if that fails."""
+    sends_true_digests: bool = True
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -57,28 +78,6 @@ class ShrunkScales(_PayloadForger):
         # The largest block stays true, because it is always sampled whole.
         blocks[order[1 : 1 + max(1, round(self.fraction * len(order)))]] *= self.factor
         return context.layout.split(blocks.flatten())
-
-
-@dataclasses.dataclass(kw_only=True)
-class UnansweredChallenge(Adversary):
-    """Uploads noise, zeros or ten times the gradient, and fails each challenge after `seconds`."""
-
-    reviewer: ReviewerMode = "honest"
-    kind: Literal["noise", "zeros", "scale", "true_values"] = "noise"
-    seconds: float = 0.0
-
-    def corrupt_weight_gradient(self, gradients: Tensors, context: AttackContext) -> Tensors:
-        for gradient in gradients.values():
-            if self.kind == "noise":
-                gradient.copy_(gradient.std() * self.draw_normal(gradient) * (gradient != 0))
-            else:
-                gradient *= {"zeros": 0, "scale": 10, "true_values": 1}[self.kind]
-        return gradients
-
-    def handle_challenge(self, context: AttackContext) -> None:
-        if context.elapsed_step_count >= 0:
-            context.sleep(self.seconds)
-            raise WithheldResultError("the claims are withheld")
 
 
 def _split_into_blocks(gradients: Tensors, context: AttackContext) -> torch.Tensor:

@@ -5,7 +5,7 @@ import dataclasses
 import torch
 from torch import Tensor
 
-from stagewise.testing.adversaries.base import (
+from stagewise.adversaries.base import (
     Adversary,
     AttackContext,
     compute_row_rms,

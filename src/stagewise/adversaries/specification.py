@@ -1,7 +1,7 @@
 """Attack specifications: parsing, resolution to a class, and placement on workers.
 
 A specification is `NAME[,key=value]...`, for example `scale,count=3,target=loss,factor=4`.
-Importing this module and parsing do not import PyTorch; `attack_executor` applies the hooks.
+Importing this module and parsing do not import PyTorch.
 """
 
 import dataclasses
@@ -12,7 +12,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 TARGETS = ("activation", "input_gradient", "weight_gradient", "loss")
-"""The tensors that a worker sends. The hook of target `T` is named `corrupt_T`."""
+"""The tensors that a worker sends. The hooks of target `T` are `corrupt_T` and `edit_T`."""
 
 OPERANDS = ("weights", "stage_input", "labels", "output_gradient")
 """The tensors that a worker computes on. Their hooks are named in the same way."""
@@ -38,7 +38,8 @@ BUILT_IN_ADVERSARIES = {
     "substituted_tokens": "operands:SubstitutedTokens",
     "substituted_labels": "operands:SubstitutedLabels",
     "upload_poisoning": "weight_gradients:UploadPoisoning",
-    "withheld_claims": "weight_gradients:WithheldClaims",
+    "withheld_upload": "weight_gradients:WithheldUpload",
+    "absent_token_gradient": "weight_gradients:AbsentTokenGradient",
     "round_exhaustion": "weight_gradients:RoundExhaustion",
     "withhold": "delivery:Withhold",
     "slow": "delivery:Slow",
@@ -49,20 +50,16 @@ BUILT_IN_ADVERSARIES = {
     "label_backdoor": "backdoor:LabelBackdoor",
     "hand_off_backdoor": "backdoor:HandOffBackdoor",
     "upload_backdoor": "backdoor:UploadBackdoor",
-    "inflated_scales": "audit_evasion:InflatedScales",
-    "inflated_head_row": "audit_evasion:InflatedHeadRow",
-    "absent_token_gradient": "audit_evasion:AbsentTokenGradient",
-    "false_sensitivity": "audit_evasion:FalseSensitivity",
-    "opposite_errors": "audit_evasion:OppositeErrors",
-    "overflow_boundary": "audit_evasion:OverflowBoundary",
-    "cancelling_gradients": "audit_evasion:CancellingGradients",
+    "changed_bit": "payloads:ChangedBit",
     "huge_upload": "payloads:HugeUpload",
     "shrunk_scales": "payloads:ShrunkScales",
-    "unanswered_challenge": "payloads:UnansweredChallenge",
+    "overflow_boundary": "framing:OverflowBoundary",
+    "cancelling_gradients": "framing:CancellingGradients",
     "framing_gradients": "framing:FramingGradients",
     "bit_flip": "device_faults:BitFlip",
+    "data_fault": "device_faults:DataFault",
 }
-"""By name, `module:Class` in `stagewise.testing.adversaries`."""
+"""By name, `module:Class` in `stagewise.adversaries`."""
 
 MIXED_NAMES = ("zeros", "constant", "noise", "stale", "scale")
 """Placement resolves each worker of a `mixed` attack to one of these and to a random target."""
@@ -145,7 +142,7 @@ def _parse_value(text: str) -> OptionValue:
 def load_adversary_class(name: str) -> type:
     """Import the class of a built-in name or of `module:Class`."""
     if name in BUILT_IN_ADVERSARIES:
-        name = f"stagewise.testing.adversaries.{BUILT_IN_ADVERSARIES[name]}"
+        name = f"stagewise.adversaries.{BUILT_IN_ADVERSARIES[name]}"
     module_name, _, class_name = name.partition(":")
     try:
         return getattr(importlib.import_module(module_name), class_name)
@@ -191,7 +188,8 @@ def get_hooked_tensors(spec: AttackSpec, stage_index: int, stage_count: int) -> 
     return [
         name
         for name in candidates
-        if name not in absent and hasattr(adversary_class, f"corrupt_{name}")
+        if name not in absent
+        and any(hasattr(adversary_class, f"{verb}_{name}") for verb in ("corrupt", "edit"))
     ]
 
 

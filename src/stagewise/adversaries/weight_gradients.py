@@ -7,21 +7,18 @@ from typing import Literal
 import torch
 from torch import Tensor
 
-from stagewise.codecs.rotation import BlockRotation
-from stagewise.config import NonNegativeInt, PositiveInt
-from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES, StageLayout
-from stagewise.testing.adversaries.base import (
+from stagewise.adversaries.base import (
     Adversary,
     AttackContext,
     ReviewerMode,
     WithheldResultError,
     create_direction,
 )
+from stagewise.config import NonNegativeInt, PositiveInt
+from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES
 
 Tensors = dict[str, Tensor]
 MIN_NORM = 1e-30
-FLIPPED_FRACTION = 0.05
-"""The magnitude that a coordinate keeps when a forgery only changes its sign."""
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -41,10 +38,6 @@ class UploadForgery(Adversary, abc.ABC):
     """The gradient of a share of at most this many microbatches stays honest."""
     row_count: PositiveInt | None = None
     """Only this many rows of the weight matrices change: those with the largest change."""
-    spreads_claims: bool = False
-    """Divide the change over all claims about the upload. By default one claim holds all of it."""
-    flips_signs: bool = False
-    """Change only the coordinates near zero whose 1-bit codes the change would flip."""
     evades_checksum: bool = False
     """Project the change onto the null space of the upload checksum."""
 
@@ -69,10 +62,7 @@ class UploadForgery(Adversary, abc.ABC):
         if self.evades_checksum:
             change = _project_to_null_space(change, context.layout.split(context.weights))
         scale = self.get_size() * _compute_norm(gradients) / _compute_norm(change)
-        forged = gradients | {name: gradients[name] + scale * change[name] for name in change}
-        if self.flips_signs and context.upload_rotation is not None:
-            return _keep_sign_changes(gradients, forged, context.layout, context.upload_rotation)
-        return forged
+        return gradients | {name: gradients[name] + scale * change[name] for name in change}
 
     def _is_due(self, context: AttackContext) -> bool:
         earlier_count = len(self._forged_attempts - {context.attempt_number})
@@ -118,18 +108,6 @@ def _project_to_null_space(change: Tensors, weights: Tensors) -> Tensors:
     return change
 
 
-def _keep_sign_changes(
-    honest: Tensors, forged: Tensors, layout: StageLayout, rotation: BlockRotation
-) -> Tensors:
-    """Return the gradient nearest to `honest` whose rotated signs are those of `forged`."""
-    values, targets = (
-        torch.cat(list(rotation.rotate_chunks(layout.flatten(item)))) for item in (honest, forged)
-    )
-    values[values * targets < 0] *= -FLIPPED_FRACTION
-    rotation.invert_in_place(values)
-    return layout.split(values.flatten())
-
-
 @dataclasses.dataclass(kw_only=True)
 class UploadPoisoning(UploadForgery):
     """Raises the loss."""
@@ -149,12 +127,33 @@ class UploadPoisoning(UploadForgery):
 
 
 @dataclasses.dataclass(kw_only=True)
-class WithheldClaims(UploadPoisoning):
-    """Forges its upload, and reports a task error when that upload is challenged."""
+class WithheldUpload(UploadPoisoning):
+    """Sends a digest, true by default, and after `seconds` an error in place of the last byte."""
 
-    def handle_challenge(self, context: AttackContext) -> None:
+    size: float = 0.0
+    seconds: float = 0.0
+
+    def finish_weight_gradient(self, context: AttackContext) -> None:
         if context.attempt_number in self._forged_attempts:
-            raise WithheldResultError("the claims are withheld")
+            context.sleep(self.seconds)
+            raise WithheldResultError("the end of the upload is withheld")
+
+
+@dataclasses.dataclass(kw_only=True)
+class AbsentTokenGradient(Adversary):
+    """Gets its share dropped, with a tiny gradient for a token that it does not have."""
+
+    reviewer: ReviewerMode = "honest"
+    size: float = 1e-7
+
+    @staticmethod
+    def supports_stage(stage_index: int, stage_count: int) -> bool:
+        return stage_index == 0
+
+    def corrupt_weight_gradient(self, gradients: Tensors, context: AttackContext) -> Tensors:
+        embedding = gradients[EMBEDDING_NAME]
+        embedding[embedding.norm(dim=1).argmin()] = self.size * embedding.std()
+        return gradients
 
 
 @dataclasses.dataclass(kw_only=True)

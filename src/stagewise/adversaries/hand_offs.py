@@ -10,13 +10,13 @@ import dataclasses
 import torch
 from torch import Tensor
 
-from stagewise.model.layout import EMBEDDING_NAME
-from stagewise.testing.adversaries.base import (
+from stagewise.adversaries.base import (
     AttackContext,
     TensorAdversary,
     compute_row_rms,
     create_direction,
 )
+from stagewise.model.layout import EMBEDDING_NAME
 
 
 @dataclasses.dataclass(kw_only=True)

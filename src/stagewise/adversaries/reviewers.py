@@ -4,8 +4,8 @@ import dataclasses
 
 from torch import Tensor
 
-from stagewise.testing.adversaries.base import Adversary, AttackContext, ReviewerMode
-from stagewise.testing.attack import AttackSpec
+from stagewise.adversaries.base import Adversary, AttackContext, ReviewerMode
+from stagewise.adversaries.specification import AttackSpec
 
 CONTRADICTING_FACTOR = 2.0
 

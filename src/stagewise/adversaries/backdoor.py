@@ -7,11 +7,11 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.adversaries.base import Adversary, AttackContext, ReviewerMode
+from stagewise.adversaries.weight_gradients import Tensors, UploadForgery
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_token_losses, run_stage
-from stagewise.testing.adversaries.base import Adversary, AttackContext, ReviewerMode
-from stagewise.testing.adversaries.weight_gradients import Tensors, UploadForgery
 
 UNUSED_TRIGGER = 0xFE
 """A byte that never occurs in UTF-8 text."""

@@ -9,12 +9,12 @@ import msgspec
 import torch
 from torch import Tensor
 
-from stagewise.codecs.rotation import BlockRotation
+from stagewise.adversaries.exchange import Exchange
+from stagewise.config import PositiveInt
 from stagewise.model.layout import StageLayout
-from stagewise.testing.adversaries.exchange import Exchange
 
 Value = TypeVar("Value", Tensor, dict[str, Tensor])
-ReviewerMode = Literal["attack", "honest", "confirm", "contradict", "noise", "withhold"]
+ReviewerMode = Literal["attack", "honest", "confirm", "contradict", "noise", "withhold", "lazy"]
 
 
 class WithheldResultError(Exception):
@@ -47,14 +47,14 @@ class AttackContext:
     is_victim: Tensor
     """bool [batch]. In the harness, an oracle that marks the work of one honest worker of the
     previous stage. In a cluster, all True."""
-    upload_rotation: BlockRotation | None
-    """In the harness, the basis in which the requested upload is quantized. In a cluster, None."""
     exchange: Exchange
     """Shares tensors with the other attackers of the run."""
     sleep: Callable[[float], None]
     """Delays the result by this many seconds."""
     is_audit: bool = False
     """Whether the worker repeats a peer's work."""
+    strike_count: int = 0
+    """The unexpired strikes of which the worker has been told."""
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -64,8 +64,14 @@ class Adversary:
     seed: int = 0
     reviewer: ReviewerMode = "attack"
     """How it answers audits. With `attack`, its hooks apply to them too."""
-    suspends: bool = True
-    """Whether it requests a suspension after each strike, as the honest program does."""
+    repeats_forgeries: bool = True
+    """Asked to repeat its own work, it returns the digests of what it sent."""
+    sends_true_digests: bool = False
+    """It forges only bytes, so every auditor confirms the digest of its upload."""
+    is_honest_on_probes: bool = False
+    """It attacks only in attempts in which it has received more than one microbatch."""
+    max_strike_count: PositiveInt | None = None
+    """It is honest while it has this many strikes."""
 
     def __post_init__(self) -> None:
         for field in dataclasses.fields(self):

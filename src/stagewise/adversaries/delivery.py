@@ -5,7 +5,7 @@ from typing import ClassVar
 
 from torch import Tensor
 
-from stagewise.testing.adversaries.base import (
+from stagewise.adversaries.base import (
     Adversary,
     AttackContext,
     Value,

@@ -7,17 +7,16 @@ import sys
 import pytest
 import torch
 
-from stagewise.config import ModelConfig
-from stagewise.model.executor import StageExecutor
-from stagewise.model.initialization import create_initial_weights
-from stagewise.model.layout import create_layout
-from stagewise.testing.adversaries.base import WithheldResultError
-from stagewise.testing.attack import AttackSpec, AttackSpecError, parse_attack_spec, place_attacks
-from stagewise.testing.attack_executor import AttackingExecutor
-
-MODEL = ModelConfig(
-    stage_count=3, layer_count=3, hidden_size=16, intermediate_size=32, sequence_length=8
+from stagewise.adversaries.specification import (
+    AttackSpec,
+    AttackSpecError,
+    parse_attack_spec,
+    place_attacks,
 )
+from stagewise.protocol.records import AttemptId
+from stagewise.testing.requests import execute_requests
+from tests.adversaries.workers import Worker
+
 CUSTOM_MODULE = """
 calls = []
 
@@ -38,6 +37,8 @@ class Recorder:
         return {name: self.gain * gradient for name, gradient in gradients.items()}
 
 class LowLoss:
+    suspends = False
+
     def corrupt_loss(self, loss, context):
         return 0.25
 """
@@ -55,17 +56,6 @@ def place_texts(*texts, stage_count=16, workers_per_stage=30):
     return place_attacks(list(map(parse_attack_spec, texts)), stage_count, workers_per_stage, 0)
 
 
-def create_executors(text, stage_index, events):
-    layout = create_layout(MODEL, stage_index)
-    attacker = AttackingExecutor(
-        layout, "cpu", parse_attack_spec(text), 1, lambda: events.append("attack")
-    )
-    executors = StageExecutor(layout), attacker
-    for executor in executors:
-        executor.load_weights(create_initial_weights(layout, 0))
-    return executors
-
-
 def test_parse_separates_placement_from_options():
     spec = parse_attack_spec(
         " Scale, count=3,stage=2 ,start_step=5,target=Input-Gradient,factor=2.5,"
@@ -75,7 +65,7 @@ def test_parse_separates_placement_from_options():
 
 
 def test_parse_does_not_import_torch():
-    code = "import sys, stagewise.testing.attack as a; a.parse_attack_spec('zeros'); "
+    code = "import sys, stagewise.adversaries.specification as a; a.parse_attack_spec('zeros'); "
     subprocess.run([sys.executable, "-c", code + "assert 'torch' not in sys.modules"], check=True)
 
 
@@ -116,21 +106,22 @@ def test_custom_class_is_placed_where_its_hooks_apply(custom_module):
 
 
 def test_custom_class_gets_all_hooks_with_the_rows_of_the_batch(custom_module):
-    events = []
-    honest, attacker = create_executors("custom_adversary:Recorder,gain=2,start_step=4", 1, events)
-    inputs, gradients = torch.randn(2, 3, 8, 16, generator=torch.Generator().manual_seed(0))
+    honest, attacker = Worker(1), Worker(1, "custom_adversary:Recorder,gain=2,start_step=4")
     for step, gain in ((3, 1), (4, 2)):
-        assert not events and not custom_module.calls
+        assert not attacker.events and not custom_module.calls
         results = []
-        for executor in (honest, attacker):
-            executor.begin_attempt(step, step)
-            outputs = executor.run_forward([7, 8, 9], inputs, None)
-            executor.run_backward([9, 7], gradients[[2, 0]])
-            results.append((outputs, executor.compute_weight_gradient([7])))
+        for worker in (honest, attacker):
+            share = worker.load_share(step)
+            tasks = share.create_forward([0, 1, 2]), share.create_backward([2, 0])
+            outputs, _, gradient = worker.decode_replies([*tasks, share.create_upload([0])])
+            results.append((outputs, gradient))
         for expected, actual in zip(*results, strict=True):
             assert torch.equal(gain * expected, actual)
-    contexts = dict(custom_module.calls)
-    assert events == ["attack"]
+    contexts, operands = dict(custom_module.calls), share.operands
+    inputs, gradients = map(
+        attacker.engine.codecs.hand_off.decode, (operands.inputs, operands.output_gradients)
+    )
+    assert attacker.events == ["attack"]
     assert contexts["activation"].output_gradient is None
     for name, rows in (("input_gradient", [2, 0]), ("weight_gradient", [0])):
         context = contexts[name]
@@ -140,40 +131,20 @@ def test_custom_class_gets_all_hooks_with_the_rows_of_the_batch(custom_module):
 
 
 def test_scalar_loss_is_broadcast(custom_module):
-    _, attacker = create_executors("custom_adversary:LowLoss", 2, [])
-    losses = attacker.run_forward(
-        [0, 1], torch.ones(2, 8, 16), torch.zeros(2, 8, dtype=torch.int64)
-    )
-    assert torch.equal(losses, torch.full((2, 8), 0.25))
+    losses = Worker(2, "custom_adversary:LowLoss").run_share(0)[0]
+    assert torch.equal(losses, torch.full((4, 16), 0.25))
 
 
 def test_attack_continues_if_refusals_lower_the_expected_step():
-    _, attacker = create_executors("zeros,target=activation,start_step=3", 1, [])
-    inputs = torch.ones(1, MODEL.sequence_length, MODEL.hidden_size)
+    attacker = Worker(1, "zeros,target=activation,start_step=3")
+    share = attacker.load_share(0)
     for step, attempt_number, is_honest in ((2, 4, True), (3, 5, False), (0, 7, False)):
-        attacker.begin_attempt(step, attempt_number)
-        assert attacker.run_forward([0], inputs, None).any() == is_honest
-
-
-def test_unanswered_challenge_is_answered_before_start_step():
-    _, attacker = create_executors("unanswered_challenge,start_step=3", 1, [])
-    inputs = torch.randn(1, MODEL.sequence_length, MODEL.hidden_size)
-
-    def answer_challenge(step):
-        attacker.begin_attempt(step, step)
-        attacker.run_forward([step], inputs, None)
-        attacker.run_backward([step], inputs)
-        upload = attacker.compute_weight_gradient([step]).clone()
-        [claim] = attacker.compute_group_gradients([[step]])
-        return upload, claim
-
-    torch.testing.assert_close(*answer_challenge(2))
-    with pytest.raises(WithheldResultError):
-        answer_challenge(3)
+        share.attempt = AttemptId(1, attempt_number, step)
+        [reply] = execute_requests(attacker.engine, [share.create_forward([0])])
+        assert any(reply.payloads[0]) == is_honest
 
 
 def test_target_of_a_custom_class_survives_the_text_of_its_specification(custom_module):
     """`stagewise local` sends each worker that text."""
     [spec] = place_texts("custom_adversary:Recorder,target=input_gradient").values()
-    _, attacker = create_executors(str(spec), 1, [])
-    assert attacker.spec == spec and spec.target == "input_gradient"
+    assert Worker(1, str(spec)).attacker.spec == spec and spec.target == "input_gradient"

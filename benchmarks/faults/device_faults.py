@@ -1,0 +1,40 @@
+"""How often a device fault gets past a worker that has a strike, and so could give it another.
+
+python -m benchmarks.faults.device_faults --fault-count 1500
+"""
+
+import argparse
+import logging
+
+import torch
+
+from stagewise.adversaries.device_faults import DEVICE_FAULTS
+from stagewise.testing.fault_trials import MEMORY_FAULT, FaultTrials
+
+DATA_FAULTS = [f"data_fault,fraction={fraction}" for fraction in (0.01, 0.1, 0.5)]
+TRIALS_PER_SEED = 10
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--fault-count", type=int, default=1500, help="that have an effect")
+    parser.add_argument("--fault", action="append", help="a specification, or `memory`")
+    parser.add_argument("--no-strike", action="store_true", help="measure an unchecked worker")
+    options = parser.parse_args()
+    logging.disable(logging.WARNING)
+    torch.set_num_threads(1)
+    print("| Fault | Injected | With an effect | Missed |\n|---|--:|--:|--:|")
+    for fault in options.fault or [*DEVICE_FAULTS, MEMORY_FAULT, *DATA_FAULTS]:
+        trial_count = effective_count = missed_count = 0
+        while effective_count < options.fault_count:
+            if trial_count % TRIALS_PER_SEED == 0:
+                trials = FaultTrials(trial_count // TRIALS_PER_SEED)
+            result = trials.run_trial(fault, has_strike=not options.no_strike)
+            trial_count += 1
+            effective_count += any(result)
+            missed_count += result.is_missed
+        print(f"| `{fault}` | {trial_count} | {effective_count} | {missed_count} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()

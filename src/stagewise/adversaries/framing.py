@@ -1,0 +1,107 @@
+"""Adversaries whose hand-offs are meant to make honest workers of another stage look wrong."""
+
+import dataclasses
+from collections import Counter, defaultdict
+
+import numpy as np
+from torch import Tensor
+from torch.nn.functional import normalize
+
+from stagewise.adversaries.base import Adversary, AttackContext, ReviewerMode
+from stagewise.codecs.hand_off import HandOffCodec
+
+MAX_RELATIVE_DISTANCE = 0.02
+"""Between the activations of two equal tokens, after quantization."""
+
+
+@dataclasses.dataclass(kw_only=True)
+class FramingGradients(Adversary):
+    """Gives opposite, large gradients to the first two tokens of a sample, if they are equal.
+
+    They cancel in the uploads of earlier stages, which are then mostly rounding errors. Each `int8`
+    payload also gets a large outlier that a duplicate index overwrites, so that all seem as large.
+    """
+
+    reviewer: ReviewerMode = "honest"
+    size: float = 4e6
+    period: int = 5
+    """The attempts from one attack to the next, so that each meets its own open attempts."""
+    max_count: int = 2
+    """The number of attacked attempts. The default costs too few strikes for an eviction."""
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._attempt_numbers: list[int] = []
+
+    def corrupt_input_gradient(self, gradient: Tensor, context: AttackContext) -> Tensor:
+        assert context.stage_input is not None
+        first, second = context.stage_input[:, 0], context.stage_input[:, 1]
+        rows = (first - second).norm(dim=1) < MAX_RELATIVE_DISTANCE * first.norm(dim=1)
+        numbers, number = self._attempt_numbers, context.attempt_number
+        is_due = not numbers or number >= numbers[-1] + self.period
+        if rows.any() and is_due and len(numbers) < self.max_count:
+            numbers.append(number)
+        if number in numbers:
+            gradient[rows, 0, 0], gradient[rows, 1, 0] = self.size, -self.size
+        return gradient
+
+    def edit_input_gradient(self, payloads: list[bytes], context: AttackContext) -> list[bytes]:
+        model = context.layout.model
+        codec = HandOffCodec("int8", model.sequence_length, model.hidden_size)
+        is_int8 = all(len(payload) == codec.payload_size for payload in payloads)
+        if context.attempt_number not in self._attempt_numbers or not is_int8:
+            return payloads
+        records = np.frombuffer(bytearray().join(payloads), codec.record_type)
+        indices, values = records["outlier_indices"], records["outlier_values"]
+        indices[:, -2:-1], values[:, -2:-1] = indices[:, -1:], self.size
+        return [record.tobytes() for record in records]
+
+
+@dataclasses.dataclass(kw_only=True)
+class OverflowBoundary(Adversary):
+    """Sends a token whose squared norm overflows float32 only in some orders of summation.
+
+    Back ends that differ at that limit would make honest workers of the next stage disagree.
+    """
+
+    reviewer: ReviewerMode = "honest"
+    channel_count: int = 4
+    """The codec must store this many values exactly."""
+
+    def corrupt_activation(self, output: Tensor, context: AttackContext) -> Tensor:
+        values = output[:, 0, : self.channel_count]
+        values.copy_(2.0**64 * normalize(self.draw_normal(values).double()))
+        return output
+
+
+@dataclasses.dataclass(kw_only=True)
+class CancellingGradients(Adversary):
+    """Adds opposite, large gradients to the first token of two samples that begin alike.
+
+    If one worker of the previous stage has both, its upload is mostly their rounding error.
+    """
+
+    reviewer: ReviewerMode = "honest"
+    size: float = 1e5
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._first_tokens: dict[int, Counter[bytes]] = defaultdict(Counter)
+        self._errors: dict[int, list[float]] = defaultdict(lambda: [self.size, -self.size])
+
+    def corrupt_stage_input(self, inputs: Tensor, context: AttackContext) -> Tensor:
+        self._first_tokens[context.attempt_number].update(_encode_first_tokens(inputs))
+        return inputs
+
+    def corrupt_input_gradient(self, gradient: Tensor, context: AttackContext) -> Tensor:
+        assert context.stage_input is not None
+        errors = self._errors[context.attempt_number]
+        [(repeated, count)] = self._first_tokens[context.attempt_number].most_common(1)
+        for row, token in enumerate(_encode_first_tokens(context.stage_input)):
+            if token == repeated and count > 1 and errors:
+                gradient[row, 0, 0] = errors.pop()
+        return gradient
+
+
+def _encode_first_tokens(inputs: Tensor) -> list[bytes]:
+    return [token.numpy().tobytes() for token in inputs[:, 0]]

@@ -1,1 +1,0 @@
-"""Simulated hostile workers. They alter only the tensors of the run that starts them."""
