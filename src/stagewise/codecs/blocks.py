@@ -1,4 +1,4 @@
-"""Block partitioning and bit packing, shared by the codecs.
+"""Block sizes, and the bit packing of replica deltas.
 
 Codes are packed in groups of `GROUP_SIZE`. A group is split into `8 / bit_count` equal planes, and
 plane `p` occupies bits `p * bit_count` and up of the group's bytes. Packing and unpacking are then
@@ -10,9 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
-import torch
 from numba import types
-from torch import Tensor
 
 from stagewise.jit import compile_kernel, create_input_type
 from stagewise.model.layout import StageLayout
@@ -51,13 +49,6 @@ class BlockPacking:
     def process_blocks(self, function: Callable[[int, int], None]) -> None:
         """Call `function(start, stop)` on ranges of whole chunks, possibly on several threads."""
         map_index_ranges(function, self.block_count, self.block_size, CHUNK_BLOCK_COUNT)
-
-    def pack_tensor(self, codes: Tensor) -> Tensor:
-        """Like `pack_codes`, for flat uint8 `codes` on any device that begin a group."""
-        padded = torch.nn.functional.pad(codes, (0, -len(codes) % GROUP_SIZE))
-        shape = (-1, 8 // self.bit_count, GROUP_SIZE * self.bit_count // 64)
-        shifts = torch.arange(0, 8, self.bit_count, device=codes.device)[:, None]
-        return (padded.view(torch.int64).view(shape) << shifts).sum(1).view(torch.uint8).view(-1)
 
 
 @compile_kernel("void(u1[::1], i8, i8, i8, u1[::1])")

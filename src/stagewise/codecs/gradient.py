@@ -1,7 +1,7 @@
 """The encoding of a worker's weight gradient. All codecs are stateless and unbiased.
 
-An integer payload is the scales of `codecs.scales`, then the packed codes of `codecs.quantizer` in
-the order [tile, coordinate, block of the tile]. The gradient is padded with zeros to whole tiles.
+An integer payload is the scales of `codecs.scales`, then the packed codes of `codecs.quantizer`.
+The gradient is padded with zeros to whole tiles.
 """
 
 import functools
@@ -12,7 +12,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT, BlockPacking, compute_alignment
+from stagewise.codecs.blocks import compute_alignment
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.float_encoder import encode_floats_with_kernel, encode_floats_with_torch
 from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, decode_floats, view_bytes
@@ -21,11 +21,18 @@ from stagewise.codecs.gradient_decoder import (
     create_float_decoder,
     create_integer_decoder,
 )
-from stagewise.codecs.quantizer import GAUSSIAN_STEPS, Quantizer, create_quantizer, quantize_blocks
+from stagewise.codecs.quantizer import (
+    GAUSSIAN_STEPS,
+    Quantizer,
+    create_quantizer,
+    pack_tiles,
+    quantize_blocks,
+)
 from stagewise.codecs.quantizer_kernels import quantize_range
 from stagewise.codecs.rotation import (
     MAX_BLOCK_SIZE,
     RADIX,
+    SIGN_TILE_COUNT,
     TILE_BLOCK_COUNT,
     Rotation,
     create_rotation,
@@ -44,8 +51,8 @@ INTEGER_CODECS = ("int0.5", "int1", "int2", "int4", "int8")
 RELATIVE_ERRORS = {"int0.5": 1.46, "int1": 0.755, "int2": 0.366, "int4": 0.106, "int8": 0.0092}
 MIN_SUBSAMPLED_BLOCK_SIZE = 16
 """With fewer than 8 codes, a block's scale has a heavy tail."""
-CPU_CHUNK_BLOCK_COUNT = 2 * CHUNK_BLOCK_COUNT
-ACCELERATOR_CHUNK_BLOCK_COUNT = 128 * CHUNK_BLOCK_COUNT
+CPU_CHUNK_BLOCK_COUNT = 2 * SIGN_TILE_COUNT * TILE_BLOCK_COUNT
+ACCELERATOR_CHUNK_BLOCK_COUNT = 64 * CPU_CHUNK_BLOCK_COUNT
 """A CPU's chunk fits its cache. An accelerator's chunk amortizes the kernel launches."""
 
 
@@ -87,13 +94,14 @@ class GradientCodec:
         if name == "int0.5" and self.block_size < MIN_SUBSAMPLED_BLOCK_SIZE:
             name = "int1"
         bit_count = float(name.removeprefix("int"))
-        code_count = math.ceil(self.block_size * min(bit_count, 1))
-        padded_count = self.block_count + -self.block_count % TILE_BLOCK_COUNT
+        code_count = 8 * math.ceil(self.block_size * min(bit_count, 1) / 8)
+        self._padded_count = self.block_count + -self.block_count % TILE_BLOCK_COUNT
         self._quantizer = create_quantizer(self.block_size, code_count, math.ceil(bit_count))
-        self._packing = BlockPacking(padded_count, code_count, math.ceil(bit_count))
-        self._scales = ScaleCodec(padded_count, code_size=1 if bit_count <= 2 else 2)
+        self._scales = ScaleCodec(self._padded_count, code_size=1 if bit_count <= 2 else 2)
         self.relative_error = RELATIVE_ERRORS[name]
-        self.payload_size = self._scales.payload_size + self._packing.packed_size
+        self.payload_size = (
+            self._scales.payload_size + self._padded_count * self._quantizer.packed_size
+        )
 
     def encode(self, flat: Tensor, seed: int) -> bytes:
         """Encode a float32 gradient on its own device. The decoder needs the same `seed`.
@@ -108,10 +116,11 @@ class GradientCodec:
         if self.name in FLOAT_TYPES:
             return encode_floats_with_kernel(values[None], self.name)[0]
         payload = allocate_bytes(self.payload_size)
-        scales = np.empty(self._packing.block_count, np.float32)
+        scales = np.empty(self._padded_count, np.float32)
         operands = (self._quantizer[:], create_rotation(self.block_size, seed)[:], values)
         results = (scales, payload[self._scales.payload_size :])
-        self._packing.process_blocks(functools.partial(quantize_range, *operands, *results))
+        quantize = functools.partial(quantize_range, *operands, *results)
+        map_index_ranges(quantize, self._padded_count, self.block_size, TILE_BLOCK_COUNT)
         self._scales.encode_with_kernel(scales, seed, payload)
         return payload.tobytes() if self._scales.is_finite(payload.data) else b""
 
@@ -122,7 +131,7 @@ class GradientCodec:
             return encode_floats_with_torch(flat[None], self.name)[0]
         size, rotation = self.block_size, create_rotation(self.block_size, seed)
         chunk_block_count = CPU_CHUNK_BLOCK_COUNT if flat.is_cpu else ACCELERATOR_CHUNK_BLOCK_COUNT
-        chunk_block_count = min(chunk_block_count, self._packing.block_count)
+        chunk_block_count = min(chunk_block_count, self._padded_count)
         block_signs = expand_block_signs(rotation, chunk_block_count, flat.device)
         quantize = _select_block_quantizer(self._quantizer, rotation, flat.device)
         packed_parts, scale_parts = [], []
@@ -131,8 +140,7 @@ class GradientCodec:
                 chunk = torch.nn.functional.pad(chunk, (0, padding))
             blocks, signs = chunk.view(-1, size), block_signs[:, : len(chunk) // size]
             codes, scales = quantize(blocks, signs)
-            tiles = codes.unflatten(1, (-1, TILE_BLOCK_COUNT)).transpose(0, 1)
-            packed_parts.append(self._packing.pack_tensor(tiles.flatten()))
+            packed_parts.append(pack_tiles(codes, self._quantizer.bit_count))
             scale_parts.append(scales)
         header = self._scales.encode_with_torch(torch.cat(scale_parts), seed)
         payload = view_bytes(copy_to_host(torch.cat([header, *packed_parts])))
@@ -169,7 +177,7 @@ class GradientCodec:
             values = decode_floats(data, self.name)
             if padding := -len(values) % self.block_size:
                 values = torch.nn.functional.pad(values, (0, padding))
-            chunks = values.view(-1, self.block_size).split(CHUNK_BLOCK_COUNT)
+            chunks = values.view(-1, self.block_size).split(CPU_CHUNK_BLOCK_COUNT)
             rms = torch.cat([chunk.double().square_().mean(1) for chunk in chunks]).sqrt_()
             return rms.masked_fill_(rms > MAX_SCALE, math.inf).float().numpy()
         size, code_count, bit_count, *_ = self._quantizer

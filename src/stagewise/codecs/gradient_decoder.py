@@ -3,7 +3,6 @@
 import numpy as np
 from numba import float32, intp, types
 
-from stagewise.codecs.blocks import GROUP_SIZE, unpack_codes
 from stagewise.codecs.quantizer import Quantizer
 from stagewise.codecs.rotation import GAIN, RADIX, TILE_BLOCK_COUNT, create_rotation
 from stagewise.codecs.rotation_kernels import (
@@ -31,19 +30,21 @@ OPERANDS_TYPE = types.Tuple(
 
 
 @compile_helper
-def _decode_tile(
-    operands: DecoderOperands, tile_index: int, code_buffer: np.ndarray, buffer: Matrix
-) -> None:
+def _decode_tile(operands: DecoderOperands, tile_index: int, buffer: Matrix) -> None:
     """Write the values of one tile to the start of `buffer`, which has room for four tiles."""
     packed, bit_count, code_count, scales, rotation = operands
     size, max_code = buffer.row_count // 4, (1 << bit_count) - 1
     tile = matrices.slice_rows(buffer, 2 * size, size)
     spare = matrices.slice_rows(buffer, 3 * size, size)
-    first_block = tile_index * TILE_BLOCK_COUNT
-    start, stop = first_block * code_count, (first_block + TILE_BLOCK_COUNT) * code_count
-    codes = view_byte_rows(unpack_codes(packed, start, stop, bit_count, code_buffer), 0, code_count)
+    first_block, packed_size = tile_index * TILE_BLOCK_COUNT, code_count * bit_count // 8
+    code_rows = view_byte_rows(packed, tile_index * packed_size, packed_size)
+    stream, stream_bits, byte = broadcast_integer(0), 0, 0
     for row in range(code_count):
-        store_row(tile, row, (load_bytes(codes, row) & max_code) * 2 - max_code)
+        if stream_bits < bit_count:
+            stream |= (load_bytes(code_rows, byte) & 0xFF) << stream_bits
+            stream_bits, byte = stream_bits + 8, byte + 1
+        store_row(tile, row, (stream & max_code) * 2 - max_code)
+        stream, stream_bits = stream >> bit_count, stream_bits - bit_count
     for row in range(code_count, size):
         store_row(tile, row, broadcast_integer(0))
     tile, signs = unrotate_tile(tile, spare, rotation), view_block_signs(rotation, tile_index)
@@ -88,14 +89,13 @@ def add_values(
         return
     size, decoded_index = rotation[0].shape[1], -1
     buffer = matrices.allocate_padded(4 * size, TILE_BLOCK_COUNT)
-    code_buffer = np.empty(TILE_BLOCK_COUNT * code_count + 2 * GROUP_SIZE, np.uint8)
     values = buffer[:size].reshape(-1)
     for row in range(len(sums)):
         column = 0
         while column < sums.shape[1]:
             tile_index, offset = divmod(start + row * stride + column, len(values))
             if tile_index != decoded_index:
-                _decode_tile(operands, tile_index, code_buffer, matrices.view_array(buffer))
+                _decode_tile(operands, tile_index, matrices.view_array(buffer))
                 decoded_index = tile_index
             _add_scaled(sums[row, column:], values[offset:], factor)
             column += len(values) - offset

@@ -18,7 +18,7 @@ import torch
 from torch import Tensor
 
 from stagewise.codecs.floats import MAGNITUDE_MASK, MANTISSA_BITS
-from stagewise.codecs.rotation import GAIN, INPUT_BITS, rotate_columns
+from stagewise.codecs.rotation import GAIN, INPUT_BITS, TILE_BLOCK_COUNT, rotate_columns
 from stagewise.exact.primitives import create_power_of_two
 
 GAUSSIAN_STEPS = {1: 1.5958, 2: 0.9957, 4: 0.3352, 8: 0.0308}
@@ -40,6 +40,11 @@ class Quantizer(NamedTuple):
     bit_count: int
     step_factor: float
     scale_factor: float
+
+    @property
+    def packed_size(self) -> int:
+        """The bytes of one block's codes. `code_count` is a multiple of 8."""
+        return self.code_count * self.bit_count // 8
 
 
 def create_quantizer(block_size: int, code_count: int, bit_count: int) -> Quantizer:
@@ -80,3 +85,18 @@ def quantize_blocks(
     scales = energies / products * quantizer.scale_factor * create_power_of_two(-shifts)
     scales.masked_fill_(exponents > MAX_EXPONENT, math.inf)
     return cells.add_(half_range).to(torch.uint8), scales
+
+
+def pack_tiles(codes: Tensor, bit_count: int) -> Tensor:
+    """Return the bytes [tile, byte, block of the tile] of `codes`, flattened.
+
+    The bytes of one block are a little-endian bit stream.
+    """
+    groups = codes.unflatten(0, (-1, 8))
+    packed = groups.new_zeros(len(groups), bit_count, groups.shape[2])
+    for index in range(8):
+        byte, shift = divmod(index * bit_count, 8)
+        packed[:, byte] |= groups[:, index] << shift
+        if shift + bit_count > 8:
+            packed[:, byte + 1] |= groups[:, index] >> 8 - shift
+    return packed.flatten(0, 1).unflatten(1, (-1, TILE_BLOCK_COUNT)).transpose(0, 1).flatten()

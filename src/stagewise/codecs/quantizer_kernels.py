@@ -7,7 +7,6 @@ import numpy as np
 from llvmlite import ir
 from numba import float32, float64, intp, types, uint8
 
-from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT, pack_codes
 from stagewise.codecs.quantizer import (
     COORDINATE_SHIFT,
     ENERGY_SHIFT,
@@ -62,9 +61,9 @@ def _round_tile(tile: Matrix, signs: Matrix) -> tuple[Vector, Vector]:
 
 @compile_helper
 def _quantize_tile(
-    quantizer: QuantizerFields, rotated: Matrix, energies: Vector, codes: Matrix
+    quantizer: QuantizerFields, rotated: Matrix, energies: Vector, packed: Matrix
 ) -> Vector:
-    """Write `codes`, and return each block's scale in its own unit."""
+    """Write `packed`, and return each block's scale in its own unit."""
     _, code_count, bit_count, step_factor, scale_factor = quantizer
     positive_energies = select_max(energies, 1.0)
     estimates = vectors.view_as_floats(
@@ -75,12 +74,17 @@ def _quantize_tile(
         _divide_vectors(vectors.broadcast_float(step_factor), doubled_norms)
     )
     half_range, products = 1 << bit_count - 1, vectors.broadcast_integer(0)
+    stream, stream_bits, byte = vectors.broadcast_integer(0), 0, 0
     for row in range(code_count):
         coordinates = load_row(rotated, row) >> COORDINATE_SHIFT
         cells = coordinates * inverse_steps >> PRODUCT_BITS - bit_count
         cells = select_min(select_max(cells, -half_range), half_range - 1)
         products += coordinates * (cells + cells + 1)
-        store_bytes(codes, row, cells + half_range)
+        stream |= cells + half_range << stream_bits
+        stream_bits += bit_count
+        if stream_bits >= 8:
+            store_bytes(packed, byte, stream)
+            stream, stream_bits, byte = stream >> 8, stream_bits - 8, byte + 1
     divisors = vectors.convert_to_floats(select_max(products, 1))
     return _divide_vectors(energies, divisors) * scale_factor
 
@@ -105,28 +109,23 @@ def quantize_range(
     start: int,
     stop: int,
 ) -> None:
-    """Write the scales and codes of the blocks [start, stop). `start` must begin a chunk."""
+    """Write the scales and codes of the blocks [start, stop). They are whole tiles."""
     size, code_count, bit_count = quantizer[:3]
     buffer = matrices.allocate_padded(2 * size, TILE_BLOCK_COUNT)
     tile, spare = matrices.view_array(buffer[:size]), matrices.view_array(buffer[size:])
     padded = np.zeros(TILE_BLOCK_COUNT * size, np.float32)
-    codes = np.empty(CHUNK_BLOCK_COUNT * code_count, np.uint8)
-    for first in range(start, stop, CHUNK_BLOCK_COUNT):
-        last = min(first + CHUNK_BLOCK_COUNT, stop)
-        for block in range(first, last, TILE_BLOCK_COUNT):
-            address = int(np.intp(values.ctypes.data)) + block * size * ELEMENT_BYTES
-            if block * size + len(padded) > len(values):
-                address = int(np.intp(padded.ctypes.data))
-                for index in range(len(values) - block * size):
-                    padded[index] = values[block * size + index]
-            blocks = Matrix(address, size * ELEMENT_BYTES, TILE_BLOCK_COUNT, size)
-            matrices.transpose_rows(tile, blocks)
-            signs = view_block_signs(rotation, block // TILE_BLOCK_COUNT)
-            energies, units = _round_tile(tile, signs)
-            rotated = rotate_tile(tile, spare, rotation, address + padded.nbytes)
-            first_row = (block - first) // TILE_BLOCK_COUNT * code_count
-            code_rows = view_byte_rows(codes, first_row, code_count)
-            tile_scales = _quantize_tile(quantizer, rotated, energies, code_rows) * units
-            matrices.store_vector(matrices.view_array(scales), 0, block, tile_scales)
-        pack_codes(codes, first * code_count, last * code_count, bit_count, packed)
+    packed_size = code_count * bit_count // 8
+    for block in range(start, stop, TILE_BLOCK_COUNT):
+        address = int(np.intp(values.ctypes.data)) + block * size * ELEMENT_BYTES
+        if block * size + len(padded) > len(values):
+            address = int(np.intp(padded.ctypes.data))
+            for index in range(len(values) - block * size):
+                padded[index] = values[block * size + index]
+        matrices.transpose_rows(tile, Matrix(address, size * ELEMENT_BYTES, TILE_BLOCK_COUNT, size))
+        tile_index = block // TILE_BLOCK_COUNT
+        energies, units = _round_tile(tile, view_block_signs(rotation, tile_index))
+        rotated = rotate_tile(tile, spare, rotation, address + padded.nbytes)
+        code_rows = view_byte_rows(packed, tile_index * packed_size, packed_size)
+        tile_scales = _quantize_tile(quantizer, rotated, energies, code_rows) * units
+        matrices.store_vector(matrices.view_array(scales), 0, block, tile_scales)
     matrices.keep_alive((buffer, padded))
