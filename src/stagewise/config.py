@@ -92,7 +92,7 @@ class CompressionConfig(Section, frozen=True, kw_only=True):
 
     hand_off: Literal["float32", "bfloat16", "int8"] = "int8"
     weight_gradient: Literal[
-        "auto", "float32", "bfloat16", "int8", "int4", "int2", "int1", "int0.5"
+        "auto", "float32", "bfloat16", "int8", "int4", "int3", "int2", "int1", "int0.75", "int0.5"
     ] = "auto"
     """`auto` selects, for each worker, the most precise integer code that fits its uplink."""
     weights: Literal["float32", "int2", "int1", "int0.5"] = "int0.5"

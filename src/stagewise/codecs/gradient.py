@@ -46,11 +46,19 @@ from stagewise.numerics.devices import copy_to_host
 from stagewise.numerics.parallel import map_index_ranges
 from stagewise.protocol.parts import Buffer
 
-INTEGER_CODECS = ("int0.5", "int1", "int2", "int4", "int8")
+RELATIVE_ERRORS = {
+    "int0.5": 1.23,
+    "int0.75": 0.93,
+    "int1": 0.755,
+    "int2": 0.366,
+    "int3": 0.198,
+    "int4": 0.106,
+    "int8": 0.0092,
+}
+INTEGER_CODECS = tuple(RELATIVE_ERRORS)
 """In order of size. The number is the bits for each value, without the scales."""
-RELATIVE_ERRORS = {"int0.5": 1.46, "int1": 0.755, "int2": 0.366, "int4": 0.106, "int8": 0.0092}
-MIN_SUBSAMPLED_BLOCK_SIZE = 16
-"""With fewer than 8 codes, a block's scale has a heavy tail."""
+GROUP_SIZES = {"int0.5": 8, "int0.75": 4}
+UNALIGNED_BLOCK_SIZE = 16
 CPU_CHUNK_BLOCK_COUNT = 2 * SIGN_TILE_COUNT * TILE_BLOCK_COUNT
 ACCELERATOR_CHUNK_BLOCK_COUNT = 64 * CPU_CHUNK_BLOCK_COUNT
 """A CPU's chunk fits its cache. An accelerator's chunk amortizes the kernel launches."""
@@ -59,7 +67,7 @@ ACCELERATOR_CHUNK_BLOCK_COUNT = 64 * CPU_CHUNK_BLOCK_COUNT
 def select_gradient_block_size(layout: StageLayout) -> int:
     """Return the largest size that keeps parameters and embedding rows apart, if there is one."""
     alignment, sizes = compute_alignment(layout), range(MAX_BLOCK_SIZE, 0, -RADIX)
-    return next((size for size in sizes if alignment % size == 0), MIN_SUBSAMPLED_BLOCK_SIZE)
+    return next((size for size in sizes if alignment % size == 0), UNALIGNED_BLOCK_SIZE)
 
 
 def _select_block_quantizer(
@@ -91,13 +99,11 @@ class GradientCodec:
             return
         if name not in INTEGER_CODECS:
             raise ValueError(f"unknown gradient codec {name!r}")
-        if name == "int0.5" and self.block_size < MIN_SUBSAMPLED_BLOCK_SIZE:
-            name = "int1"
-        bit_count = float(name.removeprefix("int"))
-        code_count = 8 * math.ceil(self.block_size * min(bit_count, 1) / 8)
+        group_size = GROUP_SIZES.get(name, 1)
+        bit_count = round(group_size * float(name.removeprefix("int")))
         self._padded_count = self.block_count + -self.block_count % TILE_BLOCK_COUNT
-        self._quantizer = create_quantizer(self.block_size, code_count, math.ceil(bit_count))
-        self._scales = ScaleCodec(self._padded_count, code_size=1 if bit_count <= 2 else 2)
+        self._quantizer = create_quantizer(self.block_size, group_size, bit_count)
+        self._scales = ScaleCodec(self._padded_count, 1 if bit_count < 4 * group_size else 2)
         self.relative_error = RELATIVE_ERRORS[name]
         self.payload_size = (
             self._scales.payload_size + self._padded_count * self._quantizer.packed_size
@@ -180,9 +186,12 @@ class GradientCodec:
             chunks = values.view(-1, self.block_size).split(CPU_CHUNK_BLOCK_COUNT)
             rms = torch.cat([chunk.double().square_().mean(1) for chunk in chunks]).sqrt_()
             return rms.masked_fill_(rms > MAX_SCALE, math.inf).float().numpy()
-        size, code_count, bit_count, *_ = self._quantizer
-        gain = (1 + RELATIVE_ERRORS[f"int{bit_count}"] ** 2) * size / code_count
-        scale_per_rms = GAUSSIAN_STEPS[bit_count] / 2 * gain
+        _, group_size, bit_count, *_ = self._quantizer
+        gain = 1 + self.relative_error**2
+        if group_size == 1:
+            scale_per_rms = GAUSSIAN_STEPS[bit_count] / 2 * gain
+        else:
+            scale_per_rms = math.sqrt(group_size * gain)
         return self._scales.decode(data)[: self.block_count] / np.float32(scale_per_rms)
 
     def _view_payload(self, payload: Buffer) -> memoryview:

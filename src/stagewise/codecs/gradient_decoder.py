@@ -17,13 +17,13 @@ from stagewise.codecs.rotation_kernels import (
 )
 from stagewise.exact.cpu import matrices
 from stagewise.exact.cpu.matrices import ELEMENT_BYTES, Matrix
-from stagewise.exact.cpu.vectors import broadcast_integer, convert_to_floats
+from stagewise.exact.cpu.vectors import broadcast_integer, convert_to_floats, select_if_less
 from stagewise.jit import compile_helper, compile_kernel, create_input_type
 from stagewise.protocol.parts import Buffer
 
 DecoderOperands = tuple[np.ndarray, int, int, np.ndarray, RotationArrays]
-"""The payload, the bits of a code or a float, the codes in a block, the scales and the rotation. A
-named tuple would cost each call of a kernel several microseconds."""
+"""The payload, the bits of a code or a float, the group size or 0 for floats, the scales and the
+rotation. A named tuple would cost each call of a kernel several microseconds."""
 OPERANDS_TYPE = types.Tuple(
     (create_input_type(types.uint8), intp, intp, float32[::1], ROTATION_TYPE)
 )
@@ -32,21 +32,26 @@ OPERANDS_TYPE = types.Tuple(
 @compile_helper
 def _decode_tile(operands: DecoderOperands, tile_index: int, buffer: Matrix) -> None:
     """Write the values of one tile to the start of `buffer`, which has room for four tiles."""
-    packed, bit_count, code_count, scales, rotation = operands
+    packed, bit_count, group_size, scales, rotation = operands
     size, max_code = buffer.row_count // 4, (1 << bit_count) - 1
     tile = matrices.slice_rows(buffer, 2 * size, size)
     spare = matrices.slice_rows(buffer, 3 * size, size)
-    first_block, packed_size = tile_index * TILE_BLOCK_COUNT, code_count * bit_count // 8
+    first_block = tile_index * TILE_BLOCK_COUNT
+    packed_size = -(-size // group_size * bit_count // 8)
     code_rows = view_byte_rows(packed, tile_index * packed_size, packed_size)
     stream, stream_bits, byte = broadcast_integer(0), 0, 0
-    for row in range(code_count):
+    for row in range(0, size, group_size):
         if stream_bits < bit_count:
             stream |= (load_bytes(code_rows, byte) & 0xFF) << stream_bits
             stream_bits, byte = stream_bits + 8, byte + 1
-        store_row(tile, row, (stream & max_code) * 2 - max_code)
+        codes = stream & max_code
+        if group_size == 1:
+            store_row(tile, row, codes * 2 - max_code)
+        else:
+            for index in range(group_size):
+                offsets = codes - 2 * index & max_code
+                store_row(tile, row + index, select_if_less(offsets, 2, 1 - offsets * 2, 0))
         stream, stream_bits = stream >> bit_count, stream_bits - bit_count
-    for row in range(code_count, size):
-        store_row(tile, row, broadcast_integer(0))
     tile, signs = unrotate_tile(tile, spare, rotation), view_block_signs(rotation, tile_index)
     factors = matrices.load_vector(matrices.view_array(scales), 0, first_block) * (1 / GAIN)
     for row in range(size):
@@ -82,8 +87,8 @@ def add_values(
     operands: DecoderOperands, start: int, stride: int, factor: np.float32, sums: np.ndarray
 ) -> None:
     """Add `factor` times the values from index `start + row * stride` to each row of `sums`."""
-    payload, bit_count, code_count, _, rotation = operands
-    if not code_count:
+    payload, bit_count, group_size, _, rotation = operands
+    if not group_size:
         for row in range(len(sums)):
             _add_floats(payload, bit_count, start + row * stride, factor, sums[row])
         return
@@ -141,7 +146,7 @@ def create_integer_decoder(
 ) -> GradientDecoder:
     """Decode the results of `quantize_blocks`, for whole tiles."""
     data, rotation = _view_read_only(packed), create_rotation(quantizer.block_size, seed)
-    operands = (data, quantizer.bit_count, quantizer.code_count, scales, rotation[:])
+    operands = (data, quantizer.bit_count, quantizer.group_size, scales, rotation[:])
     return GradientDecoder(operands, value_count)
 
 

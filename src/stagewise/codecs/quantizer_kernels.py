@@ -31,10 +31,12 @@ from stagewise.exact.cpu import matrices, vectors
 from stagewise.exact.cpu.matrices import ELEMENT_BYTES, Matrix
 from stagewise.exact.cpu.primitives import create_power_of_two, find_peak_bits, get_exponents
 from stagewise.exact.cpu.vectors import FLOAT_VECTOR, Vector, select_if_less, select_max, select_min
-from stagewise.jit import compile_helper, compile_kernel, create_input_type
+from stagewise.jit import compile_helper, compile_kernel, create_input_type, inline_helper
 
 QuantizerFields = tuple[int, int, int, float, float]
 _QUANTIZER_TYPE = types.Tuple((intp, intp, intp, float64, float64))
+_Stream = tuple[Vector, int, int]
+"""Each block's bits that fill no byte yet, their count, and the index of the next byte."""
 
 
 @matrices.define_operation(FLOAT_VECTOR(FLOAT_VECTOR, FLOAT_VECTOR))
@@ -59,12 +61,41 @@ def _round_tile(tile: Matrix, signs: Matrix) -> tuple[Vector, Vector]:
     return energies_or_infinity, create_power_of_two(0 - shifts)
 
 
+@inline_helper
+def _append_codes(packed: Matrix, stream: _Stream, codes: Vector, bit_count: int) -> _Stream:
+    pending, pending_bits, byte = stream
+    pending, pending_bits = pending | codes << pending_bits, pending_bits + bit_count
+    if pending_bits < 8:
+        return pending, pending_bits, byte
+    store_bytes(packed, byte, pending)
+    return pending >> 8, pending_bits - 8, byte + 1
+
+
 @compile_helper
-def _quantize_tile(
+def _write_group_peaks(quantizer: QuantizerFields, rotated: Matrix, packed: Matrix) -> Vector:
+    """Return the product of each block with its levels."""
+    size, group_size, bit_count = quantizer[:3]
+    products = vectors.broadcast_integer(0)
+    stream = (products, 0, 0)
+    for first_row in range(0, size, group_size):
+        keys = vectors.broadcast_integer(0)
+        for index in range(group_size):
+            coordinates = load_row(rotated, first_row + index) >> COORDINATE_SHIFT
+            magnitudes = select_max(coordinates, 0 - coordinates)
+            keys = select_max(keys, (magnitudes << bit_count) + 2 * index - (coordinates >> 31))
+        products += keys >> bit_count
+        stream = _append_codes(packed, stream, keys & (1 << bit_count) - 1, bit_count)
+    if stream[1]:
+        store_bytes(packed, stream[2], stream[0])
+    return products
+
+
+@compile_helper
+def _write_levels(
     quantizer: QuantizerFields, rotated: Matrix, energies: Vector, packed: Matrix
 ) -> Vector:
-    """Write `packed`, and return each block's scale in its own unit."""
-    _, code_count, bit_count, step_factor, scale_factor = quantizer
+    """Return the product of each block with its levels."""
+    size, _, bit_count, step_factor, _ = quantizer
     positive_energies = select_max(energies, 1.0)
     estimates = vectors.view_as_floats(
         (vectors.view_as_integers(positive_energies) >> 1) + SQUARE_ROOT_SEED
@@ -74,19 +105,14 @@ def _quantize_tile(
         _divide_vectors(vectors.broadcast_float(step_factor), doubled_norms)
     )
     half_range, products = 1 << bit_count - 1, vectors.broadcast_integer(0)
-    stream, stream_bits, byte = vectors.broadcast_integer(0), 0, 0
-    for row in range(code_count):
+    stream = (products, 0, 0)
+    for row in range(size):
         coordinates = load_row(rotated, row) >> COORDINATE_SHIFT
         cells = coordinates * inverse_steps >> PRODUCT_BITS - bit_count
         cells = select_min(select_max(cells, -half_range), half_range - 1)
         products += coordinates * (cells + cells + 1)
-        stream |= cells + half_range << stream_bits
-        stream_bits += bit_count
-        if stream_bits >= 8:
-            store_bytes(packed, byte, stream)
-            stream, stream_bits, byte = stream >> 8, stream_bits - 8, byte + 1
-    divisors = vectors.convert_to_floats(select_max(products, 1))
-    return _divide_vectors(energies, divisors) * scale_factor
+        stream = _append_codes(packed, stream, cells + half_range, bit_count)
+    return products
 
 
 @compile_kernel(
@@ -110,11 +136,11 @@ def quantize_range(
     stop: int,
 ) -> None:
     """Write the scales and codes of the blocks [start, stop). They are whole tiles."""
-    size, code_count, bit_count = quantizer[:3]
+    size, group_size, bit_count, _, scale_factor = quantizer
     buffer = matrices.allocate_padded(2 * size, TILE_BLOCK_COUNT)
     tile, spare = matrices.view_array(buffer[:size]), matrices.view_array(buffer[size:])
     padded = np.zeros(TILE_BLOCK_COUNT * size, np.float32)
-    packed_size = code_count * bit_count // 8
+    packed_size = -(-size // group_size * bit_count // 8)
     for block in range(start, stop, TILE_BLOCK_COUNT):
         address = int(np.intp(values.ctypes.data)) + block * size * ELEMENT_BYTES
         if block * size + len(padded) > len(values):
@@ -126,6 +152,11 @@ def quantize_range(
         energies, units = _round_tile(tile, view_block_signs(rotation, tile_index))
         rotated = rotate_tile(tile, spare, rotation, address + padded.nbytes)
         code_rows = view_byte_rows(packed, tile_index * packed_size, packed_size)
-        tile_scales = _quantize_tile(quantizer, rotated, energies, code_rows) * units
+        if group_size == 1:
+            products = _write_levels(quantizer, rotated, energies, code_rows)
+        else:
+            products = _write_group_peaks(quantizer, rotated, code_rows)
+        divisors = vectors.convert_to_floats(select_max(products, 1))
+        tile_scales = _divide_vectors(energies, divisors) * scale_factor * units
         matrices.store_vector(matrices.view_array(scales), 0, block, tile_scales)
     matrices.keep_alive((buffer, padded))
