@@ -24,7 +24,8 @@ from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.hand_offs.observation import Flag
-from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES, StageLayout
+from stagewise.model.layout import EMBEDDING_NAME, StageLayout
+from stagewise.model.parameters import Role
 from stagewise.model.reference import MIN_UNIT_ENERGY
 from stagewise.protocol.parts import Buffer
 
@@ -221,14 +222,16 @@ class UploadChecksum:
         product, covariance = np.zeros((2, self._channel_count, self._channel_count))
         gains = unit_gains = np.ones(self._channel_count, np.float32)
         is_usable, stop = unit_gains > 0, 0
-        for name, shape in self._layout.shapes.items():
+        for name, role, shape in self._layout.parameters.values():
             start, stop = stop, stop + math.prod(shape)
             weights = self._weights[name]
-            if len(shape) == 1:
+            if role is Role.NORM_GAIN:
                 gains = weights
                 is_usable &= np.abs(gains) > MIN_RELATIVE_GAIN * np.abs(gains).mean()
                 continue
-            if name.endswith(OUTPUT_SUFFIXES):
+            if len(shape) == 1:  # Such as a query's bias, which the rotation leaves unchanged.
+                continue
+            if role is Role.OUTPUT_PROJECTION:
                 rows, energies = self._decode_channel_rows(decoder, start, shape[1])
                 gradient, energies, gains = rows.T, energies.mean(0), unit_gains
             else:
@@ -239,7 +242,8 @@ class UploadChecksum:
         return _Side(product, covariance), is_usable
 
     def _copy_channels(self, name: str, weights: np.ndarray) -> np.ndarray:
-        rows = weights.T if name.endswith(OUTPUT_SUFFIXES) else weights
+        is_output = self._layout.parameters[name].role is Role.OUTPUT_PROJECTION
+        rows = weights.T if is_output else weights
         return rows[..., self._channels].copy("K")
 
     def _decode_channel_columns(
