@@ -67,8 +67,8 @@ def iterate_quantized_uploads(device):
     """Yield the codes and scales of the fused kernel, and those of the definition."""
     from stagewise.codecs.quantizer_cuda import create_fused_quantizer
 
-    formats = [(128, 128, bit_count) for bit_count in GAUSSIAN_STEPS]
-    for seed, (size, *code_format) in enumerate([*formats, (128, 64, 1), (8, 8, 2), (72, 40, 1)]):
+    formats = [(128, 1, bit_count) for bit_count in GAUSSIAN_STEPS]
+    for seed, (size, *code_format) in enumerate([*formats, (128, 4, 3), (8, 1, 2), (72, 8, 4)]):
         constants = create_quantizer(size, *code_format), create_rotation(size, seed)
         blocks = create_extreme_rows(np.arange(48, 256), size)
         signs = expand_block_signs(constants[1], len(blocks), device)
