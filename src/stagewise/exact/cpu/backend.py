@@ -53,13 +53,6 @@ class CpuBackend:
     def concatenate_rows(self, parts: list[np.ndarray]) -> np.ndarray:
         return np.concatenate(parts)
 
-    def split_magnitudes(
-        self, values: np.ndarray, threshold: float
-    ) -> tuple[np.ndarray, np.ndarray]:
-        bits = values.view(np.int32)
-        small_bits = bits * (np.abs(values) < threshold)
-        return small_bits.view(np.float32), (bits ^ small_bits).view(np.float32)
-
     def select_embeddings(self, embedding: np.ndarray, token_ids: np.ndarray) -> np.ndarray:
         return embedding.take(token_ids, 0)
 
@@ -204,6 +197,13 @@ class CpuBackend:
         kernel = partial(losses.differentiate_logits, first_label, scale)
         map_row_ranges(kernel, output, logits, labels, statistics)
         return output
+
+    def split_magnitudes(
+        self, values: np.ndarray, threshold: float
+    ) -> tuple[np.ndarray, np.ndarray]:
+        parts = allocate_matrix(*values.shape), allocate_matrix(*values.shape)
+        map_row_ranges(partial(losses.split_magnitudes, threshold), *parts, values)
+        return parts
 
 
 def _check_shape(name: str, array: np.ndarray, *shape: int) -> None:

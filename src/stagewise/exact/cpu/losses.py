@@ -22,11 +22,12 @@ from stagewise.exact.cpu.matrices import (
 from stagewise.exact.cpu.primitives import (
     compute_exp2,
     compute_log,
+    compute_magnitudes,
     compute_reciprocal,
     flush_small,
     sum_strip,
 )
-from stagewise.exact.cpu.vectors import select_max
+from stagewise.exact.cpu.vectors import select_if_less, select_max
 from stagewise.exact.primitives import LOG2_E
 from stagewise.jit import compile_kernel
 from stagewise.numerics.vectors import LANE_COUNT
@@ -94,3 +95,17 @@ def differentiate_logits(
         column = labels[row] - first_label
         if 0 <= column < width:
             output[row, column] = (np.float32(0) - statistics[row, _OTHER_SUM]) * factor
+
+
+@compile_kernel()
+def split_magnitudes(
+    threshold: float, small: np.ndarray, large: np.ndarray, values: np.ndarray
+) -> None:
+    for row in range(len(values)):
+        for column in range(0, values.shape[1], LANE_COUNT):
+            vector = load_masked(view_array(values), row, column)
+            magnitudes = compute_magnitudes(vector)
+            below = select_if_less(magnitudes, threshold, vector, 0.0)
+            above = select_if_less(magnitudes, threshold, 0.0, vector)
+            store_masked(view_array(small), row, column, below)
+            store_masked(view_array(large), row, column, above)

@@ -29,6 +29,8 @@ from stagewise.numerics.vectors import (
 
 ELEMENT_BYTES = 4
 VECTOR_BYTES = ELEMENT_BYTES * LANE_COUNT
+_HUGE_PAGES_MIN_BYTES = 1 << 22
+"""NumPy requests huge pages from this size on. numba never does, but it aligns faster."""
 
 
 class Matrix(NamedTuple):
@@ -188,22 +190,30 @@ def transpose_rows(strip: Matrix, source: Matrix) -> Matrix:
     return slice_rows(strip, 0, width)
 
 
-@compile_kernel()
-def _find_aligned_offset(buffer: np.ndarray) -> int:
-    return int(-np.intp(buffer.ctypes.data) % VECTOR_BYTES)
-
-
-def allocate_matrix(row_count: int, column_count: int) -> np.ndarray:
-    """Return an uninitialized float32 matrix that starts at a cache line."""
-    buffer = allocate_bytes(row_count * column_count * ELEMENT_BYTES + VECTOR_BYTES)
-    return np.ndarray((row_count, column_count), np.float32, buffer, _find_aligned_offset(buffer))
+@compile_helper
+def _allocate_aligned(row_count: int, column_count: int) -> np.ndarray:
+    size = row_count * column_count
+    buffer = np.empty(size + LANE_COUNT, np.float32)
+    start = -np.intp(buffer.ctypes.data) % VECTOR_BYTES // ELEMENT_BYTES
+    return buffer[start : start + size].reshape(row_count, column_count)
 
 
 @compile_helper
 def allocate_padded(row_count: int, column_count: int) -> np.ndarray:
     """Return an uninitialized float32 scratch matrix, with rows of whole, aligned vectors."""
-    column_count += -column_count % LANE_COUNT
-    size = row_count * column_count
-    buffer = np.empty(size + LANE_COUNT, np.float32)
-    start = -np.intp(buffer.ctypes.data) % VECTOR_BYTES // ELEMENT_BYTES
-    return buffer[start : start + size].reshape(row_count, column_count)
+    return _allocate_aligned(row_count, column_count + -column_count % LANE_COUNT)
+
+
+@compile_kernel(nogil=False)
+def _allocate_small_matrix(row_count: int, column_count: int) -> np.ndarray:
+    return _allocate_aligned(row_count, column_count)
+
+
+def allocate_matrix(row_count: int, column_count: int) -> np.ndarray:
+    """Return an uninitialized float32 matrix that starts at a cache line."""
+    byte_count = row_count * column_count * ELEMENT_BYTES
+    if byte_count < _HUGE_PAGES_MIN_BYTES:
+        return _allocate_small_matrix(row_count, column_count)
+    buffer = allocate_bytes(byte_count + VECTOR_BYTES)
+    offset = -buffer.ctypes.data % VECTOR_BYTES
+    return np.ndarray((row_count, column_count), np.float32, buffer, offset)

@@ -26,6 +26,7 @@ from stagewise.exact.cpu.tiles import (
     TILE_PANEL_COUNT,
     TILE_ROW_COUNT,
     TILE_WIDTH,
+    Prefetch,
     multiply_tile,
 )
 from stagewise.exact.cpu.vectors import broadcast_integer, view_as_floats, view_as_integers
@@ -74,57 +75,64 @@ def _add_segment(
                 store_vector(wide_sums, 2 * row + 1, column, view_as_floats(low))
 
 
+@inline_helper
+def _plan_prefetches(
+    output: Matrix, left: Matrix, right: Matrix, row: int, start: int, pair_count: int
+) -> tuple[Prefetch, Prefetch]:
+    """Return what the tiles at `row` prefetch during the segment from the pair `start` on.
+
+    The first is the next panel of `left`. The second is the next segment of `right`, or
+    the panels that follow. If there are none, it is the next rows of `output`.
+    """
+    count = min(SEGMENT_PAIR_COUNT, pair_count - start)
+    tile_count = -(-output.column_count // TILE_WIDTH)
+    left_step = -(-TILE_ROW_COUNT * ELEMENT_BYTES // tile_count)
+    left_offset = start * VECTOR_BYTES + row % LANE_COUNT * count * ELEMENT_BYTES
+    left_address = left.address + (row // LANE_COUNT + 1) * left.stride_bytes + left_offset
+    left_stream = Prefetch(left_address, left_step, left_step * count)
+    if count == pair_count and output.stride_bytes == output.column_count * ELEMENT_BYTES:
+        tile_bytes = TILE_ROW_COUNT * TILE_WIDTH * ELEMENT_BYTES
+        address = output.address + (row + TILE_ROW_COUNT) * output.stride_bytes
+        return left_stream, Prefetch(address, tile_bytes // count, tile_bytes)
+    offset = (start + count) * VECTOR_BYTES
+    if start + count == pair_count:
+        offset = right.row_count * right.stride_bytes
+    step = -(-VECTOR_BYTES // max(1, output.row_count // (TILE_ROW_COUNT * TILE_PANEL_COUNT)))
+    part, panel = divmod(row // TILE_ROW_COUNT, TILE_PANEL_COUNT)
+    address = right.address + offset + panel * right.stride_bytes + part * count * step
+    return left_stream, Prefetch(address, step, TILE_PANEL_COUNT * right.stride_bytes)
+
+
 @compile_helper
 def multiply_block(
     output: Matrix, left: Matrix, right: Matrix, term_count: int, accumulates: bool, sums: Matrix
 ) -> None:
-    """Assign or add `left @ right.T` to `output`, whose shape selects the rows of the operands.
-
-    Weights are rarely in the cache, so the tiles prefetch the next segment of `right`, or the first
-    segment of the panels that follow. If there are none, they prefetch the next rows of `output`.
-    """
+    """Assign or add `left @ right.T` to `output`, whose shape selects the rows of the operands."""
     pair_count = (term_count + 1) >> 1
     right = slice_rows(right, 0, -(-output.column_count // LANE_COUNT))
-    prefetch_step = -(
-        -VECTOR_BYTES // max(1, output.row_count // (TILE_ROW_COUNT * TILE_PANEL_COUNT))
-    )
-    prefetches_output = (
-        term_count <= SEGMENT_SIZE and output.stride_bytes == output.column_count * ELEMENT_BYTES
-    )
-    if prefetches_output:
-        prefetch_step = TILE_ROW_COUNT * TILE_WIDTH * ELEMENT_BYTES // pair_count
     for start in range(0, pair_count, SEGMENT_PAIR_COUNT):
         count = min(SEGMENT_PAIR_COUNT, pair_count - start)
-        is_last = start + count == pair_count
-        next_offset = (
-            right.row_count * right.stride_bytes if is_last else (start + count) * VECTOR_BYTES
-        )
+        is_first, is_last = start == 0, start + count == pair_count
         for row in range(0, output.row_count, TILE_ROW_COUNT):
             rows = slice_rows(output, row, TILE_ROW_COUNT)
-            lanes = slice_columns(slice_rows(left, row // LANE_COUNT, 1), row % LANE_COUNT, 0)
-            part, panel = divmod(row // TILE_ROW_COUNT, TILE_PANEL_COUNT)
-            offset = next_offset + panel * right.stride_bytes + part * count * prefetch_step
+            lanes = slice_columns(
+                slice_rows(left, row // LANE_COUNT, 1), row % LANE_COUNT, TILE_ROW_COUNT
+            )
+            streams = _plan_prefetches(output, left, right, row, start, pair_count)
             for column in range(0, output.column_count, TILE_WIDTH):
                 target = slice_columns(rows, column, TILE_WIDTH)
                 panels = slice_rows(right, column // LANE_COUNT, TILE_PANEL_COUNT)
-                is_whole = (
-                    target.row_count == TILE_ROW_COUNT and not target.column_count % LANE_COUNT
-                )
+                is_edge = rows.row_count < TILE_ROW_COUNT or target.column_count % LANE_COUNT > 0
                 tile, mode = sums, STORE_INTEGERS
-                if is_whole and count == pair_count:
+                if count == pair_count and not is_edge:
                     tile, mode = target, ACCUMULATE if accumulates else ASSIGN
-                address = panels.address + offset
-                if prefetches_output:
-                    address = rows.address + TILE_ROW_COUNT * (
-                        rows.stride_bytes + column * ELEMENT_BYTES
-                    )
-                multiply_tile(tile, lanes, panels, start, count, mode, (address, prefetch_step))
+                multiply_tile(
+                    tile, lanes, panels, start, count, mode, streams, column // TILE_WIDTH
+                )
                 if mode == STORE_INTEGERS:
-                    wide_sums = slice_rows(sums, TILE_ROW_COUNT + 2 * row, 2 * TILE_ROW_COUNT)
-                    wide_sums = slice_columns(wide_sums, column, TILE_WIDTH)
-                    _add_segment(
-                        target, lanes, panels, tile, wide_sums, start == 0, is_last, accumulates
-                    )
+                    wide = slice_rows(sums, TILE_ROW_COUNT + 2 * row, 2 * TILE_ROW_COUNT)
+                    wide = slice_columns(wide, column, TILE_WIDTH)
+                    _add_segment(target, lanes, panels, tile, wide, is_first, is_last, accumulates)
 
 
 @compile_kernel()

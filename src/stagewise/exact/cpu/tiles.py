@@ -5,7 +5,8 @@ give the same result.
 """
 
 import itertools
-from typing import Any
+from contextlib import AbstractContextManager
+from typing import Any, NamedTuple
 
 from llvmlite import binding, ir
 from numba import types
@@ -32,6 +33,17 @@ _REGISTER_LANE_COUNT, _INSTRUCTION = next(
 TILE_ROW_COUNT, TILE_PANEL_COUNT = (8, 2) if "+avx512bw" in CPU_FEATURES else (4, 1)
 TILE_WIDTH = TILE_PANEL_COUNT * LANE_COUNT
 ASSIGN, ACCUMULATE, STORE_INTEGERS = range(3)
+
+
+class Prefetch(NamedTuple):
+    """An address that a row of tiles loads into the L2 cache, and its increments."""
+
+    address: int
+    bytes_per_pair: int
+    bytes_per_tile: int
+
+
+_PREFETCH = types.NamedUniTuple(types.intp, 3, Prefetch)
 
 
 def _emit_register_products(
@@ -66,7 +78,7 @@ def _emit_sums(
     left: ir.Value,
     panels: list[ir.Value],
     pair_count: ir.Value,
-    prefetch: ir.Value,
+    streams: list[tuple[ir.Value, ir.Value]],
 ) -> list[list[ir.Value]]:
     """Return the sums by row and panel. `left` and `panels` point to the first pair of levels."""
     register_type = ir.VectorType(cgutils.int32_t, _REGISTER_LANE_COUNT)
@@ -75,7 +87,6 @@ def _emit_sums(
         [[cgutils.alloca_once_value(builder, register_type(None)) for _ in lanes] for _ in panels]
         for _ in range(TILE_ROW_COUNT)
     ]
-    address, step = cgutils.unpack_tuple(builder, prefetch)
     with cgutils.for_range(builder, pair_count) as loop:
         offset = builder.mul(loop.index, create_index(LANE_COUNT))
 
@@ -83,8 +94,9 @@ def _emit_sums(
             pointer = builder.gep(builder.gep(pointer, [offset]), [create_index(lane)])
             return builder.load(builder.bitcast(pointer, value_type.as_pointer()), align=1)
 
-        prefetched = builder.add(address, builder.mul(loop.index, step))
-        emit_prefetch(builder, builder.inttoptr(prefetched, cgutils.voidptr_t))
+        for address, increment in streams:
+            prefetched = builder.add(address, builder.mul(loop.index, increment))
+            emit_prefetch(builder, builder.inttoptr(prefetched, cgutils.voidptr_t))
         registers = [load_words(panel, lane, register_type) for panel in panels for lane in lanes]
         for row, row_slots in enumerate(slots):
             word = load_words(left, row, ir.VectorType(cgutils.int32_t, 1))
@@ -98,53 +110,38 @@ def _emit_sums(
     ]
 
 
-def _emit_tile(
+def _emit_stores(
     builder: ir.IRBuilder,
-    panel_count: int,
     output: ir.Value,
     left: ir.Value,
     right: ir.Value,
-    first_pair: ir.Value,
-    pair_count: ir.Value,
-    mode: ir.Value,
-    prefetch: ir.Value,
+    sums: list[list[ir.Value]],
+    mode: int,
 ) -> None:
-    def get_pointer(matrix: ir.Value, row: int, column: int, pointee: ir.Type) -> ir.Value:
+    def get_pointer(matrix: ir.Value, row: int, column: int, pointee: ir.Type = FLOATS) -> ir.Value:
         return emit_pointer(builder, matrix, create_index(row), create_index(column), pointee)
 
-    def get_levels(matrix: ir.Value, panel: int) -> ir.Value:
-        column = builder.mul(builder.add(first_pair, create_index(1)), create_index(LANE_COUNT))
-        return emit_pointer(builder, matrix, create_index(panel), column, cgutils.int32_t)
-
-    panels = [get_levels(right, panel) for panel in range(panel_count)]
-    sums = _emit_sums(builder, get_levels(left, 0), panels, pair_count, prefetch)
     right_steps = [
-        builder.load(get_pointer(right, panel, 0, FLOATS), align=1) for panel in range(panel_count)
+        builder.load(get_pointer(right, panel, 0), align=1) for panel in range(len(sums[0]))
     ]
-    for case in (ASSIGN, ACCUMULATE, STORE_INTEGERS):
-        with builder.if_then(builder.icmp_signed("==", mode, create_index(case))):
-            for row, row_sums in enumerate(sums):
-                left_step = builder.load(get_pointer(left, 0, row, FLOATS.element))
-                left_steps = emit_broadcast(builder, left_step)
-                for panel, value in enumerate(row_sums):
-                    pointer = get_pointer(output, row, panel * LANE_COUNT, FLOATS)
-                    if case == STORE_INTEGERS:
-                        result = builder.bitcast(value, FLOATS)
-                    else:
-                        factors = (
-                            builder.sitofp(value, FLOATS),
-                            builder.fmul(left_steps, right_steps[panel]),
-                        )
-                        if case == ASSIGN:
-                            result = builder.fmul(*factors)
-                        else:
-                            result = emit_multiply_add(
-                                builder, *factors, builder.load(pointer, align=1)
-                            )
-                    builder.store(result, pointer, align=1)
+    for row, row_sums in enumerate(sums):
+        left_step = builder.load(get_pointer(left, 0, row, FLOATS.element))
+        left_steps = emit_broadcast(builder, left_step)
+        for panel, value in enumerate(row_sums):
+            pointer = get_pointer(output, row, panel * LANE_COUNT)
+            factors = builder.sitofp(value, FLOATS), builder.fmul(left_steps, right_steps[panel])
+            if mode == ASSIGN:
+                result = builder.fmul(*factors)
+            elif mode == ACCUMULATE:
+                result = emit_multiply_add(builder, *factors, builder.load(pointer, align=1))
+            else:
+                result = builder.bitcast(value, FLOATS)
+            builder.store(result, pointer, align=1)
 
 
-@define_operation(types.none(*[MATRIX] * 3, *[types.intp] * 3, types.UniTuple(types.intp, 2)))
+@define_operation(
+    types.none(*[MATRIX] * 3, *[types.intp] * 3, types.UniTuple(_PREFETCH, 2), types.intp)
+)
 def multiply_tile(
     builder: ir.IRBuilder,
     output: Any,
@@ -153,20 +150,29 @@ def multiply_tile(
     first_pair: Any,
     pair_count: Any,
     mode: Any,
-    prefetch: Any,
+    prefetches: Any,
+    tile_index: Any,
 ) -> None:
     """Multiply the first `TILE_ROW_COUNT` lanes of `left` by up to `TILE_PANEL_COUNT` panels.
 
     The pairs must lie in one segment. `output` must have all rows and columns of the tile.
-    `prefetch` is an address to load into the cache meanwhile, and its increment for each pair.
     """
-    arguments = (output, left, right, first_pair, pair_count, mode, prefetch)
-    if TILE_PANEL_COUNT == 1:
-        _emit_tile(builder, 1, *arguments)
-        return
-    has_one_panel = builder.icmp_signed("==", builder.extract_value(right, 2), create_index(1))
-    with builder.if_else(has_one_panel) as (narrow, wide):
-        with narrow:
-            _emit_tile(builder, 1, *arguments)
-        with wide:
-            _emit_tile(builder, TILE_PANEL_COUNT, *arguments)
+    column = builder.mul(builder.add(first_pair, create_index(1)), create_index(LANE_COUNT))
+    left_levels, *right_levels = (
+        emit_pointer(builder, matrix, create_index(panel), column, cgutils.int32_t)
+        for matrix, panel in [(left, 0), *((right, index) for index in range(TILE_PANEL_COUNT))]
+    )
+    streams = []
+    for prefetch in cgutils.unpack_tuple(builder, prefetches):
+        address, pair_bytes, tile_bytes = cgutils.unpack_tuple(builder, prefetch)
+        streams.append((builder.add(address, builder.mul(tile_index, tile_bytes)), pair_bytes))
+    for count in range(1, TILE_PANEL_COUNT + 1):
+        with _emit_case(builder, builder.extract_value(right, 2), count):
+            sums = _emit_sums(builder, left_levels, right_levels[:count], pair_count, streams)
+            for case in (ASSIGN, ACCUMULATE, STORE_INTEGERS):
+                with _emit_case(builder, mode, case):
+                    _emit_stores(builder, output, left, right, sums, case)
+
+
+def _emit_case(builder: ir.IRBuilder, value: ir.Value, constant: int) -> AbstractContextManager:
+    return builder.if_then(builder.icmp_signed("==", value, create_index(constant)))
