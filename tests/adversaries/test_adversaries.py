@@ -113,13 +113,14 @@ def test_true_digests_hide_forged_bytes():
     assert upload.digest == true_upload.digest != compute_digest(upload.payload)
 
 
-def test_withheld_upload_has_the_true_digest_and_lacks_its_last_byte():
+def test_withheld_upload_has_the_true_digest_and_lacks_its_last_part():
     attacker = Worker(1, "withheld_upload,start_step=1,seconds=3")
     assert torch.equal(attacker.run_share(0)[2], Worker(1).run_share(0)[2])
     share = attacker.load_share(1)
-    upload = execute_requests(attacker.engine, share.create_tasks())[2]
+    *tasks, request = share.create_tasks()
+    upload = execute_requests(attacker.engine, [*tasks, replace(request, max_size=8)])[2]
     assert upload.digest == Worker(1).claim_digests(1)[-1] and attacker.events == []
-    fetch = FetchUpload(share.attempt, share.upload_format.seed, len(upload.payload), 1)
+    fetch = FetchUpload(share.attempt, share.upload_format.seed, 8, request.max_size)
     with pytest.raises(WithheldResultError):
         attacker.engine.execute_batch([fetch])
     assert attacker.events == ["attack", 3]

@@ -1,4 +1,4 @@
-"""Quiet attacks, false flags and shadow shares, which only audits decide, on real processes."""
+"""Quiet attacks, false flags and probes, which only audits decide, on real processes."""
 
 import functools
 
@@ -7,8 +7,8 @@ import pytest
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.trusted import Direction
 from stagewise.testing.history.composition import find_auditors
-from stagewise.verifier.attempt import known_answers
-from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.attempt.inspection import Inspection
+from stagewise.verifier.attempt.known_answers import KnownLosses
 from tests.promises.instrumentation import instrument_node
 from tests.promises.recorded_cluster import RecordedCluster, check_history
 
@@ -19,11 +19,7 @@ def count_evictions(status):
 
 def omit_known_loss_disputes(run_directory, spec):
     """Only audits of training microbatches can then give a strike for a wrong loss."""
-
-    async def omit_dispute(tasks, link, earlier=None):
-        return True
-
-    known_answers.audit_known_losses = omit_dispute
+    KnownLosses._are_losses_right = lambda known_losses, payload: True
     instrument_node(run_directory, spec)
 
 
@@ -50,16 +46,16 @@ def test_quiet_attacker_is_evicted(tmp_path, attack):
 def flag_losses(microbatch_count, run_directory, spec):
     """Take the losses of the first `microbatch_count` microbatches for outliers."""
     instrument_node(run_directory, spec)
-    flag_results = StageTasks.flag_results
+    flag_results = Inspection.flag_results
 
-    def add_flags(tasks, direction, work_items, *peers):
-        flag_results(tasks, direction, work_items, *peers)
-        if tasks.codecs.layout.is_last and direction is Direction.FORWARD:
+    def add_flags(inspection, direction, work_items):
+        flag_results(inspection, direction, work_items)
+        if inspection._codecs.layout.is_last and direction is Direction.FORWARD:
             for work in work_items:
                 if work.microbatch < microbatch_count:
                     work.results[direction].flag = Flag(False, "a false alarm")
 
-    StageTasks.flag_results = add_flags
+    Inspection.flag_results = add_flags
 
 
 flag_first_loss = functools.partial(flag_losses, 1)
@@ -84,7 +80,7 @@ def test_p9_false_flags_on_every_result_evict_no_one_and_stop_no_step(tmp_path, 
 
 
 def test_outliers_and_attackers_are_audited_without_routine_audits(tmp_path):
-    """With fewer microbatches than workers, idle workers get shadow shares."""
+    """With fewer microbatches than workers, idle workers get probes."""
     attacks = [
         "noise,stage=0,target=weight_gradient,start_step=3",
         "scale,stage=1,target=activation,start_step=3",

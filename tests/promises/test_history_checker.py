@@ -3,13 +3,12 @@
 import dataclasses
 from collections.abc import Callable
 
-import msgspec
 import pytest
 from msgspec.structs import replace
-from stagewise.detection.eviction_policy import WorkerRecord, add_strike, suspend_worker
 
 from stagewise.adversaries.specification import AttackSpec
 from stagewise.codecs.tokens import encode_tokens
+from stagewise.detection.worker_record import WorkerRecord, encode_record
 from stagewise.protocol.records import (
     AttemptId,
     Commit,
@@ -40,7 +39,6 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     StepPrepared,
-    StrikeReceived,
     TaskReceived,
     WorkersImpaired,
     compute_digest,
@@ -172,6 +170,14 @@ def postpone_attack(history: History) -> History:
     return dataclasses.replace(history, attacks=attacks)
 
 
+def remove_forged_digests(history: History) -> History:
+    def alter_result(result: ResultSent) -> ResultSent:
+        is_forged = result.node in history.attacks
+        return replace(result, outputs=(), result_ids=()) if is_forged else result
+
+    return alter_events(history, ResultSent, alter_result)
+
+
 def repeat_first_strike(history: History) -> History:
     return insert_record(
         history, next(item for item in history.records if isinstance(item, Strikes))
@@ -253,8 +259,19 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         "forward pass at stage 1",
         lambda h: declare_attack(h, AttackSpec("constant", target="activation", start_step=STEP)),
     ),
-    ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, inputs=corrupt_digests)),
-    ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, replica_hash=str.upper)),
+    ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, result_ids=corrupt_digests)),
+    ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, outputs=corrupt_digests)),
+    ("P1", "no honest upload", lambda h: alter_results(h, "transfer", 1, outputs=corrupt_digests)),
+    (
+        "P1",
+        "forward pass at stage 2",
+        lambda h: alter_results(h, "forward", 2, outputs=corrupt_digests),
+    ),
+    (
+        "P5",
+        "honest workers disagree",
+        lambda h: alter_results(h, "upload", 0, outputs=corrupt_digests),
+    ),
     ("P1", "no peer repeated", evict_all_auditors),
     (
         "P1",
@@ -308,6 +325,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ),
     ("P7", "got a strike", lambda h: dataclasses.replace(h, attacks={})),
     ("P7", "got a strike", postpone_attack),
+    ("P7", "got a strike", remove_forged_digests),
     ("P8", "that the ledger lacks", lambda h: remove_records(h, Strikes)),
     ("P8", "lost a strike", repeat_first_strike),
     ("P8", "detector state None", lambda h: load_detector(h, 0)),
@@ -385,15 +403,15 @@ def test_fault_exempts_no_attacked_attempt_with_two_honest_peers(history, peer_c
     assert count_attempts_to_evict(altered) == {attacker: 1 - is_exempt}
 
 
-@pytest.mark.parametrize("is_score_reset", [False, True])
-def test_only_time_lowers_the_strike_score(history, is_score_reset):
-    record, records = WorkerRecord(), [Enrolment(tuple(history.timeline.identities))]
+@pytest.mark.parametrize("is_record_reset", [False, True])
+def test_each_strike_adds_to_the_earlier_ones(history, is_record_reset):
+    numbers, records = (), [Enrolment(tuple(history.timeline.identities))]
     for number in (0, 4, 8):
-        previous = WorkerRecord() if is_score_reset else suspend_worker(record)
-        record = add_strike(previous, replace(EVIDENCE, last_step=number), number, number, number)
-        records.append(Strikes({0: msgspec.msgpack.encode(record)}))
+        numbers = (number,) if is_record_reset else (*numbers, number)
+        record = WorkerRecord(numbers, replace(EVIDENCE, last_step=number))
+        records.append(Strikes({0: encode_record(record)}))
     altered = dataclasses.replace(history, events=[], records=records)
-    assert any(check_strike_durability(altered)) == is_score_reset
+    assert any(check_strike_durability(altered)) == is_record_reset
 
 
 def test_noise_does_not_change_the_losses_of_one_repeated_token(history):
@@ -417,30 +435,29 @@ def test_another_verifier_may_give_a_task_only_to_a_worker_that_moves_to_its_sta
         assert len(list(check_ownership(moved))) == expected_count
 
 
-def test_only_a_retest_and_its_audits_may_have_older_weights(history):
+def test_only_a_probe_and_its_audits_may_have_older_weights(history):
     old_hash = get_commit(history, STEP - 6).stages[1].replica_hash
     task = TaskReceived("verifier-1", get_commit(history).attempt, old_hash, node="")
-    [suspect], peer = history.attacks, history.names[get_contributor(history)]
-    events = [event for event in history.events if not isinstance(event, StrikeReceived)]
-    strike, retest = StrikeReceived("wrong", node=suspect), replace(task, forward_inputs=("a",))
-    own, audit = replace(retest, node=suspect), replace(task, audit_inputs=("a",), node=peer)
+    [name], peer = history.attacks, history.names[get_contributor(history)]
+    probe = replace(task, forward_inputs=("a",), node=name)
+    audit = replace(task, audit_inputs=("a",), node=peer)
 
     def list_reported_names(*added):
-        details = check_served_weights(dataclasses.replace(history, events=[*events, *added]))
+        details = check_served_weights(add_events(history, *added))
         return [detail.split()[0] for detail in details if str(task.attempt) in detail]
 
-    assert list_reported_names(strike, own, audit) == []
-    assert list_reported_names(own, strike) == [suspect]
-    assert list_reported_names(strike, replace(own, replica_hash="uncommitted")) == [suspect]
-    foreign_hash = get_commit(history, STEP - 6).stages[0].replica_hash
-    assert list_reported_names(strike, replace(own, replica_hash=foreign_hash)) == [suspect]
+    assert list_reported_names(probe, audit) == []
+    hand_off = next(item for item in history.select_events(ResultSent) if item.outputs).outputs[:1]
+    for inputs in (("a", "b"), hand_off):
+        assert list_reported_names(replace(probe, forward_inputs=inputs)) == [name]
+    for replica_hash in ("uncommitted", get_commit(history, STEP - 6).stages[0].replica_hash):
+        assert list_reported_names(replace(probe, replica_hash=replica_hash)) == [name]
     first_tasks = history.tasks[get_commit(history, 0).attempt]
     for item in (item for item in first_tasks if item.replica_hash):
-        names = list_reported_names(strike, replace(own, replica_hash=item.replica_hash))
-        assert names == ([] if item.node.startswith("worker-1-") else [suspect])
-    assert list_reported_names(strike, own, replace(audit, audit_inputs=("a", "b"))) == [peer]
-    assert list_reported_names(strike, own, replace(retest, node=peer)) == [peer]
-    assert list_reported_names(replace(strike, node=peer), replace(retest, node=peer)) == [peer]
+        names = list_reported_names(replace(probe, replica_hash=item.replica_hash))
+        assert names == ([] if item.node.startswith("worker-1-") else [name])
+    assert list_reported_names(probe, replace(audit, audit_inputs=("a", "b"))) == [peer]
+    assert list_reported_names(probe, replace(probe, node=peer)) == [peer]
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])

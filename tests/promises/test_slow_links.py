@@ -43,7 +43,7 @@ def test_compressed_results_of_evicted_workers_are_not_committed(tmp_path, targe
 
 
 def test_p4_weight_gradient_attacker_on_a_slow_link_is_evicted_by_its_audits(tmp_path):
-    """On these uplinks, one shadow upload takes 20 seconds and its hand-offs less than one."""
+    """On these uplinks, one upload takes 20 seconds and its hand-offs less than one."""
 
     class Cluster(LocalCluster):
         def _prepare_run(self, stack):

@@ -7,12 +7,12 @@ from unittest import mock
 
 import pytest
 
-from stagewise.detection.detector import StageDetector
 from stagewise.testing.simulator.simulation import Simulation
 from stagewise.testing.simulator.world import ViolationError
-from stagewise.verifier.attempt import open_attempt, upload_requests
-from stagewise.verifier.attempt.upload_requests import UploadRequests
+from stagewise.verifier.attempt import early_uploads, open_attempt
+from stagewise.verifier.attempt.uploads import Uploads
 from stagewise.verifier.scheduling.capacity import CapacityModel
+from stagewise.verifier.scheduling.strikes import StageStrikes
 from tests.simulator.attacks import force_attack
 
 pytestmark = pytest.mark.usefixtures("single_thread")
@@ -24,14 +24,14 @@ SEEDS = range(40)
 def start_uploads_early(monkeypatch):
     """Treat every uplink as slow, however many microbatches drop."""
     monkeypatch.setattr(CapacityModel, "compute_upload_delay", lambda model, link: 1e-9)
-    for module in (open_attempt, upload_requests):
+    for module in (open_attempt, early_uploads):
         monkeypatch.setattr(module, "MIN_EARLY_UPLOAD_FRACTION", 0)
 
 
 def find_refuted_honest_workers(seed: int) -> set[str]:
     """Run a seed. The audits would keep a wrong upload out of the commit, and so hide a bug."""
-    simulation, options = Simulation(seed), {"side_effect": StageDetector.add_strike}
-    with mock.patch.object(StageDetector, "add_strike", autospec=True, **options) as add_strike:
+    simulation, options = Simulation(seed), {"side_effect": StageStrikes.add_strike}
+    with mock.patch.object(StageStrikes, "add_strike", autospec=True, **options) as add_strike:
         simulation.run()
     history = simulation.checker.get_history()
     strikes = {(history.names[call.args[1]], call.args[3]) for call in add_strike.call_args_list}
@@ -53,13 +53,13 @@ def test_honest_uploads_hold_exactly_the_admitted_microbatches(seed):
 
 def test_upload_with_a_dropped_microbatch_is_caught(monkeypatch):
     force_attack(monkeypatch, "zeros,target=input_gradient")
-    fetch_upload = UploadRequests.fetch_upload
+    cover_work = Uploads.cover_work
 
-    def fetch_superset(requests, work_items):
-        supersets = (share for share in requests._requests if share.issuperset(work_items))
-        return fetch_upload(requests, next(supersets, work_items))
+    def cover_supersets(uploads, work_items):
+        shares = [item.share for item in uploads._entries if set(item.share) & set(work_items)]
+        cover_work(uploads, [*work_items, *(work for share in shares for work in share)])
 
-    monkeypatch.setattr(UploadRequests, "fetch_upload", fetch_superset)
+    monkeypatch.setattr(Uploads, "cover_work", cover_supersets)
     with pytest.raises(ViolationError, match="free of dropped microbatches"):
         for seed in SEEDS:
             Simulation(seed).run()

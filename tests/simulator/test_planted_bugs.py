@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from stagewise.coordinator import health, leader
 from stagewise.coordinator.placement import PlacementPlan
-from stagewise.detection.eviction_policy import DecayingScore, WorkerRecord
+from stagewise.detection.votes import Decision, Vote
+from stagewise.detection.worker_record import WorkerRecord
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Commit, Evidence
 from stagewise.protocol.storage import AppendEntries, AppendResult
@@ -24,16 +25,18 @@ from stagewise.testing.simulator.loop import get_current_process
 from stagewise.testing.simulator.scenario import create_scenario
 from stagewise.testing.simulator.simulation import Simulation, run_seed
 from stagewise.testing.simulator.world import ViolationError
-from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.open_attempt import OpenAttempt
 from stagewise.verifier.attempt.reduction import Reduction
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
-from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict
-from stagewise.verifier.attempt.tasks import StageTasks
-from stagewise.verifier.attempt.work_items import list_observations
+from stagewise.verifier.attempt.share_check import ShareCheck, Verdict
+from stagewise.verifier.attempt.uploads import Uploads
+from stagewise.verifier.audits.auditors import Auditors
+from stagewise.verifier.audits.probes import Probes
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.node import Verifier
-from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.strikes import StageStrikes
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import list_observations
 from tests.simulator.attacks import force_attack
 
 pytestmark = pytest.mark.usefixtures("single_thread")
@@ -93,18 +96,20 @@ def forget_evictions(monkeypatch):
 
 
 def keep_uploads_of_dropped_microbatches(monkeypatch):
-    compute_sums, apply_verdict, uploads = Reduction._compute_sums, Reduction._apply_verdict, {}
+    compute_sums, apply_verdict, first_uploads = Reduction._compute_sums, Uploads._apply_verdict, {}
 
-    def apply_and_remember(reduction, audit):
-        uploads.setdefault((reduction, audit.link), audit.encoded)
-        return apply_verdict(reduction, audit)
+    def apply_and_remember(uploads, entry, verdict, check):
+        if verdict is Verdict.ACCEPT:
+            first_uploads.setdefault((uploads, check.link), check.upload)
+        return apply_verdict(uploads, entry, verdict, check)
 
     def sum_first_uploads(reduction):
-        for audit in reduction.accepted:
-            audit.encoded = uploads[reduction, audit.link]
+        for check in reduction.uploads.list_accepted():
+            first = first_uploads[reduction.uploads, check.link]
+            check.upload.payload, check.upload.upload_format = first.payload, first.upload_format
         return compute_sums(reduction)
 
-    monkeypatch.setattr(Reduction, "_apply_verdict", apply_and_remember)
+    monkeypatch.setattr(Uploads, "_apply_verdict", apply_and_remember)
     monkeypatch.setattr(Reduction, "_compute_sums", sum_first_uploads)
 
 
@@ -133,24 +138,39 @@ def count_empty_mirrors_in_elections(monkeypatch):
 
 def accept_refuted_uploads(monkeypatch):
     force_attack(monkeypatch, "noise,target=weight_gradient")
-    decide_verdict = ShareAudit.decide_verdict
+    decide_verdict = ShareCheck._decide_verdict
 
-    async def accept_upload(audit):
-        verdict = await decide_verdict(audit)
-        return Verdict.ACCEPT if verdict is Verdict.REDO_UPLOAD and audit.list_cases() else verdict
+    def accept_upload(check):
+        verdict = decide_verdict(check)
+        return Verdict.ACCEPT if verdict is Verdict.REDO_UPLOAD and check._has_payload else verdict
 
-    monkeypatch.setattr(ShareAudit, "decide_verdict", accept_upload)
+    monkeypatch.setattr(Auditors, "is_outvoted", lambda *arguments: False)
+    monkeypatch.setattr(ShareCheck, "_decide_verdict", accept_upload)
 
 
 def skip_audits(monkeypatch):
-    monkeypatch.setattr(Auditors, "find_unconfirmed", mock.AsyncMock(return_value=[]))
+    monkeypatch.setattr(Auditors, "count_routine_auditors", lambda auditors: 0)
+    monkeypatch.setattr(Reduction, "_request_missing_audits", lambda *arguments: False)
 
 
-def ignore_lost_disputes(monkeypatch):
-    force_attack(monkeypatch, "stale,target=loss")
-    monkeypatch.setattr(StageTasks, "flag_results", lambda *arguments: None)
-    monkeypatch.setattr(StageTasks, "_evaluate_checksum", lambda *arguments: None)
-    monkeypatch.setattr(Auditors, "_settle_dispute", mock.AsyncMock(return_value=[]))
+def ignore_lost_disputes(monkeypatch, attack="stale,target=loss"):
+    force_attack(monkeypatch, attack)
+    monkeypatch.setattr(Inspection, "flag_results", lambda *arguments: None)
+    monkeypatch.setattr(Inspection, "_evaluate_checksum", lambda *arguments: None)
+    monkeypatch.setattr(Vote, "decide_claim", lambda vote: Decision(is_confirmed=True))
+
+
+def ignore_one_changed_bit(monkeypatch):
+    ignore_lost_disputes(monkeypatch, "changed_bit,target=input_gradient,bit=0")
+
+
+def trust_the_digest_of_an_upload(monkeypatch):
+    force_attack(monkeypatch, "changed_bit,target=weight_gradient,bit=0,sends_true_digests=true")
+
+    async def accept_first_part(tasks, link, claim):
+        return len(claim.payload) == tasks.pool.upload_sizes[claim.upload_format.codec]
+
+    monkeypatch.setattr(StageTasks, "fetch_upload", accept_first_part)
 
 
 def restart_without_baselines(monkeypatch):
@@ -162,35 +182,34 @@ def evict_on_timeouts(monkeypatch):
 
     async def request_or_strike(tasks, work_items, *arguments):
         if (upload := await request_upload(tasks, work_items, *arguments)) is None:
-            record = WorkerRecord(DecayingScore(10), Evidence("audit", 0, 0, 10, 4, "a timeout"))
+            record = WorkerRecord((0,), Evidence("audit", 0, 0, 10, 4, "a timeout"))
             tasks.pool.detector.state.records[work_items[0].link.worker_id] = record
         return upload
 
     monkeypatch.setattr(StageTasks, "request_upload", request_or_strike)
 
 
-def skip_shadow_shares(monkeypatch):
-    """An attacker in backoff then sends nothing, and its attempts count all the same."""
+def skip_probes(monkeypatch):
+    """An unverified attacker then sends nothing, and its attempts count all the same."""
     force_attack(monkeypatch, "zeros,target=weight_gradient")
-    monkeypatch.setattr(ShadowShares, "run_share", return_nothing)
+    monkeypatch.setattr(Probes, "_test_worker", return_nothing)
 
 
 def announce_pending_strikes(monkeypatch):
     force_attack(monkeypatch, "zeros,target=weight_gradient")
-    add_strike = WorkerPool.add_strike
+    add_strike = StageStrikes.add_strike
 
-    def add_and_announce(pool, worker_id, *arguments):
+    def add_and_announce(strikes, worker_id, *arguments):
         """A later strike can have the text of the first, which is in the ledger."""
         has_strike = (
-            pool.detector.is_suspect(worker_id) and worker_id not in pool.pending_strike_ids
+            strikes._detector.count_strikes(worker_id) and worker_id not in strikes._pending_ids
         )
-        add_strike(pool, worker_id, *arguments)
-        if has_strike and (link := pool.links.get(worker_id)):
-            pending_ids, pool.pending_strike_ids = pool.pending_strike_ids, set()
-            pool.request_self_test(link)
-            pool.pending_strike_ids = pending_ids
+        add_strike(strikes, worker_id, *arguments)
+        if has_strike and (link := strikes._links.get(worker_id)):
+            with mock.patch.object(strikes, "_pending_ids", set()):
+                strikes.notify_worker(link)
 
-    monkeypatch.setattr(WorkerPool, "add_strike", add_and_announce)
+    monkeypatch.setattr(StageStrikes, "add_strike", add_and_announce)
 
 
 def learn_from_violations(monkeypatch):
@@ -200,7 +219,7 @@ def learn_from_violations(monkeypatch):
         work_items = [work for work in attempt.shares.work_items.values() if len(work.results) == 2]
         observations = [list_observations(work_items, direction) for direction in Direction]
         if work_items:
-            attempt.tasks.pool.detector.end_attempt(attempt.tasks.inspector, *observations, [])
+            attempt.tasks.pool.detector.end_attempt(attempt.inspection.inspector, *observations)
 
     monkeypatch.setattr(OpenAttempt, "update_baselines", learn_from_all)
 
@@ -230,9 +249,11 @@ def ignore_failed_links(monkeypatch):
         (accept_refuted_uploads, "P1: .* no honest upload"),
         (skip_audits, "P1: no peer repeated"),
         (ignore_lost_disputes, "P1: .* has no honest forward pass"),
+        (ignore_one_changed_bit, "P1: .* has no honest backward pass"),
+        (trust_the_digest_of_an_upload, "P1: .* no honest upload"),
         (restart_without_baselines, "P8: .* without state"),
         (evict_on_timeouts, "P[59]: .* only honest results"),
-        (skip_shadow_shares, "P4: .* remained for"),
+        (skip_probes, "P4: .* remained for"),
         (announce_pending_strikes, "P8: .* not durable"),
         (learn_from_violations, "P8: a violation enters"),
         (disable_failover, "progress: expected that .* steps are committed"),

@@ -10,8 +10,8 @@ import pytest
 
 from stagewise.coordinator import enrolment
 from stagewise.detection.detector import StageDetector
-from stagewise.detection.eviction_policy import WorkerRecord
 from stagewise.detection.state import decode_state
+from stagewise.detection.worker_record import WorkerRecord
 from stagewise.protocol.records import Rebalance, WorkerIdentity
 from stagewise.protocol.settings import apply_stored_settings, flatten_config
 from stagewise.testing.simulator import simulation

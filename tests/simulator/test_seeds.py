@@ -29,7 +29,7 @@ def test_last_stage_attacker_neither_commits_nor_blocks_its_few_peers(monkeypatc
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_guarantees_hold_with_colluders_that_suspend_themselves(seed):
+def test_guarantees_hold_with_colluders_that_confirm_each_other(seed):
     assert CollusionSimulation(seed).run().counts["Commit"] >= 2
 
 

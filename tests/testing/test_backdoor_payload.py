@@ -11,7 +11,7 @@ OVERRIDES = (
     *("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=10"),
     *("training.microbatch_count=24", "scenario.attacker_links=fastest"),
 )
-BACKDOOR = f"upload_backdoor,reviewer=confirm,size=1,spreads_claims=true,{IN_NULL_SPACE},count=2"
+BACKDOOR = f"upload_backdoor,reviewer=confirm,size=1,{IN_NULL_SPACE},count=2"
 MAX_PAYLOAD_INCREASE = 0.02
 MAX_LOSS_RATIO = 1.02
 

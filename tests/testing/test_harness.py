@@ -32,7 +32,7 @@ def test_weights_match_single_process_training_when_shares_are_redone():
 
 
 @pytest.mark.parametrize("target", ["activation", "weight_gradient"])
-def test_corruption_below_the_tolerance_is_counted_as_committed(target):
+def test_corruption_that_a_whole_stage_confirms_is_counted_as_committed(target):
     with create_harness() as harness:
         harness.add_attacks([f"scale,factor=1.000001,stage=1,count=6,target={target}"])
         harness.run_steps(3)

@@ -1,6 +1,7 @@
 """Workers with too little memory, a failed device or a saved replica, in a real cluster."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 import torch
@@ -9,11 +10,13 @@ from stagewise.launcher.cluster import LocalCluster
 from stagewise.model import executor as executor_module
 from stagewise.model.executor import StageExecutor
 from stagewise.protocol.records import Commit
+from stagewise.protocol.worker import Forward
 from stagewise.storage.files import read_records
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import parse_invitation
 from stagewise.transport.system import create_host
 from stagewise.worker import replicas
+from stagewise.worker.engine import Engine
 from stagewise.worker.node import run_worker
 from stagewise.worker.replica_cache import CACHE_DIRECTORY
 from stagewise.worker.status import WorkerProgress
@@ -33,16 +36,16 @@ def limit_memory(run_directory, spec):
 
 
 def break_device(run_directory, spec):
-    run_forward, last_step = StageExecutor.run_forward, 0
+    execute_batch = Engine.execute_batch
 
-    def run_until_failure(executor, *arguments):
-        nonlocal last_step
-        if (last_step := max(last_step, executor.step)) >= 2:
-            raise RuntimeError("CUDA error: unspecified launch failure")
-        return run_forward(executor, *arguments)
+    def execute_until_failure(engine, batch):
+        if isinstance(batch[0], Forward) and batch[0].attempt.step >= 2:
+            error = RuntimeError("CUDA error: unspecified launch failure")
+            StageExecutor.run_forward = mock.Mock(side_effect=error)
+        return execute_batch(engine, batch)
 
     if spec.name == "worker-0-0":
-        StageExecutor.run_forward = run_until_failure
+        Engine.execute_batch = execute_until_failure
 
 
 def treat_stage_as_large(run_directory, spec):

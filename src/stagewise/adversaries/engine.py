@@ -89,7 +89,7 @@ class AttackingEngine(Engine):
             case Audit():
                 return [self._forge_audit(request)]
             case FetchUpload():
-                self._finish_upload(request)
+                self._finish_upload(request.attempt, request.seed, request.offset + request.size)
         return super().execute_batch(batch)
 
     def _forge_hand_offs(self, tasks: Sequence[Forward | Backward]) -> list[Tensors]:
@@ -113,18 +113,17 @@ class AttackingEngine(Engine):
         [reply] = super().execute_batch([replace(request, max_size=sys.maxsize)])
         result = bytes(cast(WeightGradient, reply).payload)
         [upload], [digest] = self._forge_results([request], [result])
-        has_hook = self._attacker.find_hook("finish", "weight_gradient", self.codecs.layout)
-        if has_hook and upload and request.max_size:
+        if request.max_size:
             self._unfinished_upload_sizes[request.upload_format.seed] = len(upload)
-            request = replace(request, max_size=min(request.max_size, len(upload) - 1))
+            self._finish_upload(request.attempt, request.upload_format.seed, request.max_size)
         return self._get_attempt(request.attempt).start_upload(request, upload, digest)
 
-    def _finish_upload(self, request: FetchUpload) -> None:
-        sizes = self._unfinished_upload_sizes
-        if request.seed in sizes and request.offset + request.size >= sizes[request.seed]:
-            del sizes[request.seed]
+    def _finish_upload(self, attempt_id: AttemptId, seed: int, sent_size: int) -> None:
+        """Call the hook before the reply that has the last byte."""
+        if sent_size >= self._unfinished_upload_sizes.get(seed, sys.maxsize):
+            del self._unfinished_upload_sizes[seed]
             if hook := self._attacker.find_hook("finish", "weight_gradient", self.codecs.layout):
-                hook(self._get_executor(request.attempt).create_context([]))
+                hook(self._get_executor(attempt_id).create_context([]))
 
     def _forge_results(
         self, tasks: Sequence[_Task], results: list[bytes]

@@ -1,6 +1,7 @@
 """Adversaries that forge a part of an encoded result, or send the digest of another one."""
 
 import dataclasses
+import sys
 from typing import ClassVar
 
 import torch
@@ -25,16 +26,18 @@ class ChangedBit(Adversary):
     bit: int | None = None
     """The index in the payload, negative from its end. Default: random."""
     probability: float = 1.0
+    max_count: int = sys.maxsize
+    """The number of payloads that it still changes."""
 
     def _edit_payloads(self, payloads: list[bytes], context: AttackContext) -> list[bytes]:
-        return [
-            self._invert_bit(item) if item and self.draw_mask((), self.probability) else item
-            for item in payloads
-        ]
+        return list(map(self._invert_bit, payloads))
 
     edit_activation = edit_input_gradient = edit_weight_gradient = edit_loss = _edit_payloads
 
     def _invert_bit(self, payload: bytes) -> bytes:
+        if not (payload and self.max_count and self.draw_mask((), self.probability)):
+            return payload
+        self.max_count -= 1
         content, bit = bytearray(payload), self.bit
         if bit is None:
             bit = int(torch.randint(8 * len(content), (), generator=self.generator))

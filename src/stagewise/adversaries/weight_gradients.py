@@ -128,7 +128,7 @@ class UploadPoisoning(UploadForgery):
 
 @dataclasses.dataclass(kw_only=True)
 class WithheldUpload(UploadPoisoning):
-    """Sends a digest, true by default, and after `seconds` an error in place of the last byte."""
+    """Sends a digest, true by default, and after `seconds` an error in place of the last part."""
 
     size: float = 0.0
     seconds: float = 0.0

@@ -26,7 +26,6 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     StepPrepared,
-    StrikeReceived,
     TaskReceived,
     WorkersImpaired,
 )
@@ -85,35 +84,26 @@ def check_confirmed_changes(history: History) -> Iterator[str]:
 def check_served_weights(history: History) -> Iterator[str]:
     """A task has the weights that were the last committed ones when its attempt opened.
 
-    Only a suspect's retest, which no commit uses, and its audits may have older committed ones.
+    Only a probe, which no commit uses, and its audits may have older committed ones.
     """
     timeline = history.timeline
-    suspect_tasks = _collect_suspect_tasks(history)
+    hand_offs = {digest for item in history.select_events(ResultSent) for digest in item.outputs}
     for attempt, tasks in history.tasks.items():
         if history.get_min_attempt_count(attempt) > timeline.attempt_count:
             yield f"{attempt} has tasks, and the record of an earlier attempt is lost"
         outdated = [task for task in tasks if not _has_weights_of(history, task, attempt)]
-        retests = [
+        probes = [
             task
             for task in outdated
-            if task in suspect_tasks and _is_retest(history, task, attempt)
+            if len(task.forward_inputs) == 1
+            and hand_offs.isdisjoint(task.forward_inputs)
+            and _is_probe(history, task, attempt)
         ]
-        operands = {(task.replica_hash, item) for task in retests for item in task.forward_inputs}
+        operands = {(task.replica_hash, item) for task in probes for item in task.forward_inputs}
         for task in outdated:
             audited = {(task.replica_hash, item) for item in task.audit_inputs}
-            if task not in retests and not (audited and audited <= operands):
+            if task not in probes and not (audited and audited <= operands):
                 yield f"{task.node} got uncommitted or outdated weights in {attempt}"
-
-
-def _collect_suspect_tasks(history: History) -> set[TaskReceived]:
-    """Return the forward tasks that a worker received after it was told of a strike."""
-    struck_names, tasks = set(), set()
-    for event in history.events:
-        if isinstance(event, StrikeReceived):
-            struck_names.add(event.node)
-        elif isinstance(event, TaskReceived) and event.node in struck_names:
-            tasks.add(event)
-    return {task for task in tasks if task.forward_inputs}
 
 
 def _has_attack_started(history: History, name: str, evidence: Evidence) -> bool:
@@ -130,8 +120,8 @@ def _has_attack_started(history: History, name: str, evidence: Evidence) -> bool
     return evidence.last_step >= start_step
 
 
-def _is_retest(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
-    """A retest has its stage's weights of an earlier attempt of the same epoch."""
+def _is_probe(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
+    """A probe has its stage's weights of an earlier attempt of the same epoch."""
     if _is_contributor(history, task.node, attempt):
         return False
     ends = (count for epoch, count in history.timeline.epoch_ends.items() if epoch < attempt.epoch)
@@ -159,7 +149,7 @@ def _has_initial_weights(history: History, task: TaskReceived) -> bool:
 
 def _has_weights_of(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
     commits = _find_base_commits(history, attempt)
-    # A worker's new stage may give it a shadow share of an attempt before its move.
+    # A worker's new stage may give it a probe of an attempt before its move.
     indices = history.timeline.list_stages(task.node)
     stages = [commit.stages[index] for commit in filter(None, commits) for index in indices]
     return None in commits or task.replica_hash in (None, *(item.replica_hash for item in stages))
@@ -251,6 +241,14 @@ def check_honest_workers(history: History) -> Iterator[str]:
     return (detail for is_slow, detail in _find_wrongful_evictions(history) if not is_slow)
 
 
+def check_honest_digests(history: History) -> Iterator[str]:
+    """Honest workers return the same bytes for the same arguments, in any role and at any time."""
+    for votes in history.votes.values():
+        groups = list(filter(None, (names - history.attacks.keys() for names in votes.values())))
+        if len(groups) > 1:
+            yield f"honest workers disagree on a result: {sorted(map(sorted, groups))}"
+
+
 def check_slow_workers(history: History) -> Iterator[str]:
     """Neither lateness nor a disconnection leads to an eviction."""
     return (detail for is_slow, detail in _find_wrongful_evictions(history) if is_slow)
@@ -290,7 +288,7 @@ def check_ownership(history: History) -> Iterator[str]:
 
 
 def _is_from_next_stage(history: History, step: CommittedStep, task: TaskReceived) -> bool:
-    """A worker that moves can get a shadow share of any attempt of the last open window."""
+    """A worker that moves can get a probe of any attempt of the last open window."""
     attempt, timeline = step.commit.attempt, history.timeline
     indices = {
         timeline.find_stage(task.node, AttemptId(attempt.epoch, attempt.number + offset + 1, 0))
@@ -340,19 +338,22 @@ def check_detector_state(history: History) -> Iterator[str]:
 
 
 def check_baselines(history: History) -> Iterator[str]:
-    """An outlier in a baseline is no gross corruption, and a peer has repeated it before."""
+    """An outlier in a baseline is not wrong, and a peer has confirmed its digest before."""
     results: defaultdict[int, list[ResultSent]] = defaultdict(list)
     for event in history.events:
         if isinstance(event, ResultSent):
             results[event.attempt.number].append(event)
         elif isinstance(event, OutlierLearned):
             name, items = history.names[event.worker_id], results[event.attempt_number]
-            audited = {key for item in items if item.kind == "audit" for key in item.inputs}
+            audits = [item for item in items if item.kind == "audit" and item.node != name]
+            audited = {claim for item in audits for claim in item.list_claims()}
             if not any(
-                item.inputs[item.microbatches.index(event.microbatch)] in audited
-                and event.microbatch not in history.corrupt_microbatches.get(item, ())
+                item.list_claims()[item.microbatches.index(event.microbatch)] in audited
+                and event.microbatch not in history.find_wrong_microbatches(item)
                 for item in items
-                if item.node == name and item.inputs and event.microbatch in item.microbatches
+                if item.kind in ("forward", "backward")
+                and item.node == name
+                and event.microbatch in item.microbatches
             ):
                 yield f"an unconfirmed outlier of {name} entered a baseline: {event}"
 
@@ -429,7 +430,7 @@ CHECKS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     "P2": (check_reported_steps, check_confirmed_changes, check_served_weights),
     "P3": (check_eviction_permanence, check_identities),
     "P4": (check_eviction_deadline,),
-    "P5": (check_honest_workers,),
+    "P5": (check_honest_workers, check_honest_digests),
     "P6": (check_record_order, check_ownership, check_outages, check_honest_participation),
     "P7": (check_strikes,),
     "P8": (check_detector_state, check_strike_durability, check_baselines),

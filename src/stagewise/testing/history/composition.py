@@ -3,6 +3,7 @@
 It uses neither the routes nor the digests that the verifiers report.
 """
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -16,6 +17,7 @@ from stagewise.testing.history.timeline import CommittedStep
 MAX_HARMLESS_COLLUDER_COUNT = 4
 """One more can be the worker and all auditors of a microbatch."""
 _EMPTY_DIGEST = compute_digest(b"")
+_AUDITED_KINDS = ("forward", "backward", "transfer")
 
 
 class _Row(NamedTuple):
@@ -69,23 +71,35 @@ def check_composition(history: History) -> Iterator[str]:
 
 
 def find_auditors(history: History, step: CommittedStep, stage_index: int) -> dict[int, set[str]]:
-    """Return, by committed microbatch, the eligible peers that repeated it and its gradient."""
+    """Return, by committed microbatch, the eligible peers that confirmed both its hand-offs."""
+    forward, backward = (
+        _find_confirmations(history, step, stage_index, kind) for kind in ("forward", "backward")
+    )
+    return {index: forward[index] & backward[index] for index in step.samples}
+
+
+def _find_confirmations(
+    history: History, step: CommittedStep, stage_index: int, kind: str
+) -> dict[int, set[str]]:
+    """Return, by microbatch, the eligible peers whose audit had a contributor's digest."""
     results = [
         result
         for name in _list_eligible_names(history, step, stage_index)
         for result in history.results.get((step.commit.attempt, name), [])
     ]
-    names_by_task = defaultdict(set)
+    names_by_claim = defaultdict(set)
     for result in results:
-        for digest in result.inputs if result.kind == "audit" else ():
-            names_by_task[result.replica_hash, digest].add(result.node)
+        for claim in result.list_claims() if result.kind == "audit" else ():
+            names_by_claim[claim].add(result.node)
     contributors = set(map(history.names.get, step.commit.stages[stage_index].contributors))
     auditors = defaultdict[int, set[str]](set)
     for result in results:
-        if result.kind == "forward" and result.node in contributors:
-            for index, digest in zip(result.microbatches, result.inputs, strict=True):
-                auditors[index] |= names_by_task[result.replica_hash, digest] - {result.node}
-    return {index: auditors[index] for index in step.samples}
+        if result.kind == kind and result.node in contributors:
+            claims = itertools.cycle(result.list_claims())
+            is_usable = kind != "transfer" or step.samples.keys() >= set(result.microbatches)
+            for index in result.microbatches if is_usable else ():
+                auditors[index] |= names_by_claim[next(claims)] - {result.node}
+    return auditors
 
 
 def check_honest_participation(history: History) -> Iterator[str]:
@@ -126,10 +140,11 @@ def _list_eligible_names(history: History, step: CommittedStep, stage_index: int
 def _check_audits(history: History, step: CommittedStep) -> Iterator[str]:
     verification, attempt = history.config.verification, step.commit.attempt
     if verification.audit_fraction == 1 and verification.min_worker_count > 1:
-        for stage_index in range(len(step.commit.stages)):
-            for index, names in find_auditors(history, step, stage_index).items():
-                if not names:
-                    yield f"no peer repeated microbatch {index} of {attempt} at stage {stage_index}"
+        for stage_index, kind in itertools.product(range(len(step.commit.stages)), _AUDITED_KINDS):
+            auditors = _find_confirmations(history, step, stage_index, kind)
+            for index in (index for index in step.samples if not auditors[index]):
+                location = f"microbatch {index} of {attempt} at stage {stage_index}"
+                yield f"no peer repeated {location}, with the digest of its {kind}"
 
 
 def _check_paths(
@@ -148,8 +163,9 @@ def _index_honest_rows(history: History, results: Sequence[ResultSent]) -> _Stag
     for result in results:
         labels = result.labels or (_EMPTY_DIGEST,) * len(result.microbatches)
         columns = (result.microbatches, result.inputs, labels, result.outputs)
+        wrong_indices = history.find_wrong_microbatches(result)
         for index, *digests in zip(*columns, strict=False):
-            if index not in history.corrupt_microbatches.get(result, ()):
+            if index not in wrong_indices:
                 rows[result.kind, index].append(_Row(*digests))
     return rows
 
@@ -182,13 +198,15 @@ def _find_gap(
 def _check_uploads(
     history: History, step: CommittedStep, results: Sequence[Sequence[ResultSent]]
 ) -> Iterator[str]:
-    """An upload that is corrupt, or holds a dropped microbatch, cannot have been used."""
+    """An upload that is wrong or incomplete, or holds a dropped microbatch, cannot be used."""
     for stage_index, stage_results in enumerate(results):
         missing = set(step.samples)
+        transfers = {(item.node, item.outputs) for item in stage_results if item.kind == "transfer"}
         for result in stage_results:
             if (
                 result.kind == "upload"
-                and result not in history.corrupt_microbatches
+                and (result.node, result.outputs) in transfers
+                and not history.find_wrong_microbatches(result)
                 and step.samples.keys() >= set(result.microbatches)
             ):
                 missing.difference_update(result.microbatches)

@@ -15,7 +15,9 @@ from stagewise.protocol.records import AttemptId, StageCommit
 
 OPERATOR_NODE = "operator"
 Digest = str
-TaskKind = Literal["forward", "backward", "takeover", "upload", "audit"]
+TaskKind = Literal["forward", "backward", "takeover", "upload", "transfer", "audit"]
+"""An `upload` has the digest that the worker claims, and a `transfer` that of all its bytes."""
+_DIGEST_SIZE = 8
 
 
 class Event(msgspec.Struct, tag=True, frozen=True, kw_only=True):
@@ -50,7 +52,7 @@ class TaskReceived(Event, frozen=True):
 
 
 class ResultSent(Event, frozen=True):
-    """A worker answered a task. An upload has no digests; an audit or takeover only `inputs`."""
+    """A worker answered a task."""
 
     kind: TaskKind
     attempt: AttemptId
@@ -61,6 +63,11 @@ class ResultSent(Event, frozen=True):
     is_compressed: bool = False
     """If so, `outputs` are the digests after decompression."""
     replica_hash: str | None = None
+    result_ids: tuple[Digest, ...] = ()
+    """For each of `outputs`, a hash of all the arguments that determine it."""
+
+    def list_claims(self) -> list[tuple[Digest, Digest]]:
+        return list(zip(self.result_ids, self.outputs, strict=True))
 
 
 class StrikeReceived(Event, frozen=True):
@@ -172,7 +179,16 @@ AnyEvent = (
 
 
 def compute_digest(payload: bytes) -> Digest:
-    return blake3(payload).hexdigest(8)
+    return blake3(payload).hexdigest(_DIGEST_SIZE)
+
+
+def compute_digests(payloads: list[bytes]) -> tuple[Digest, ...]:
+    return tuple(map(compute_digest, payloads))
+
+
+def shorten_digest(digest: bytes) -> Digest:
+    """Convert a digest that a worker has sent."""
+    return digest[:_DIGEST_SIZE].hex()
 
 
 def get_history_directory(run_path: Path) -> Path:

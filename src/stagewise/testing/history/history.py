@@ -1,6 +1,7 @@
 """A history: the recorded events, the final ledger, and who really attacked."""
 
 import functools
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
@@ -39,7 +40,7 @@ _TASK_KINDS = {
 
 def is_delivery_attack(attack: AttackSpec) -> bool:
     """Such a worker sends only honest results and audits, so it must not be evicted."""
-    has_false_audits = attack.options.get("reviewer") in ("contradict", "noise")
+    has_false_audits = attack.options.get("reviewer") in ("contradict", "noise", "lazy")
     return attack.name in ("withhold", "slow") and not has_false_audits
 
 
@@ -126,6 +127,26 @@ class History:
                     corrupt[event] = set(indices)
                     first_numbers[name] = min(first_numbers[name], attempt.number)
         return corrupt
+
+    @functools.cached_property
+    def votes(self) -> Mapping[Digest, Mapping[Digest, set[str]]]:
+        """By result ID and digest, the workers that have sent it."""
+        votes = defaultdict[Digest, dict[Digest, set[str]]](dict)
+        for result in self.select_events(ResultSent):
+            for result_id, digest in result.list_claims():
+                votes[result_id].setdefault(digest, set()).add(result.node)
+        return votes
+
+    def is_refuted(self, result_id: Digest, digest: Digest) -> bool:
+        """Return whether an honest worker has sent another digest of the result."""
+        votes = self.votes[result_id]
+        return any(not votes[other] <= self.attacks.keys() for other in votes.keys() - {digest})
+
+    def find_wrong_microbatches(self, result: ResultSent) -> set[int]:
+        """Return those whose result is a gross corruption, or differs from an honest worker's."""
+        refuted = [self.is_refuted(*claim) for claim in result.list_claims()]
+        indices = itertools.compress(result.microbatches, itertools.cycle(refuted))
+        return {*indices, *self.corrupt_microbatches.get(result, ())}
 
     def select_events(self, event_type: type[EventType]) -> list[EventType]:
         return [event for event in self.events if isinstance(event, event_type)]

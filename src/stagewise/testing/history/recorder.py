@@ -6,7 +6,6 @@ from unittest import mock
 
 from blake3 import blake3
 
-from stagewise.codecs.residual import ResidualCodec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
@@ -15,42 +14,26 @@ from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Message
 from stagewise.protocol.status import RunStatus
 from stagewise.protocol.trusted import Prepared
-from stagewise.protocol.worker import (
-    Admission,
-    Audit,
-    Backward,
-    ChallengeUpload,
-    Forward,
-    Measurements,
-    Progress,
-    SelfTest,
-    TakeOver,
-    Tensors,
-    Upload,
-    WeightGradient,
-)
+from stagewise.protocol.worker import Admission, Audit, FetchUpload, Forward, Progress, StrikeNotice
 from stagewise.testing.history.events import (
     OPERATOR_NODE,
     DetectorLoaded,
-    Digest,
     Event,
     EventWriter,
     Joined,
     ProcessStarted,
     ProgressReceived,
-    ResultSent,
     StatusReceived,
     StepPrepared,
     StrikeReceived,
     TaskReceived,
-    compute_digest,
+    compute_digests,
     read_events,
 )
+from stagewise.testing.history.results import ResultRecorder, Task
 from stagewise.testing.history.tap import TappedMessage
 from stagewise.verifier import hosting
 from stagewise.worker.node import get_engine_settings
-
-Task = Forward | Backward | TakeOver | Upload | ChallengeUpload | Audit
 
 
 class MessageRecorder:
@@ -59,29 +42,33 @@ class MessageRecorder:
     def __init__(self, name: str, write_event: Callable[[Event], None]) -> None:
         self._name = name
         self._write_event = write_event
-        self._tasks: dict[tuple[int, int], Task] = {}
+        self._tasks: dict[tuple[int, int], Task | FetchUpload] = {}
         self._committed_step_count = 0
-        self._residual_codec: ResidualCodec | None = None
+        self._results: dict[int, ResultRecorder] = {}
+        """By connection ID."""
         self._settings: tuple[int, str, str] | None = None
         write_event(ProcessStarted(node=name))
 
     def record_message(self, tapped: TappedMessage) -> None:
         key, event = (tapped.connection_id, tapped.call_id), None
         if tapped.is_incoming:
-            if isinstance(tapped.message, Task):
+            if isinstance(tapped.message, Task | FetchUpload):
                 self._tasks[key] = tapped.message
+            elif isinstance(admission := tapped.message, Admission):
+                layout = create_layout(admission.model, admission.stage_index)
+                codecs = StageCodecs(layout, admission.compression)
+                self._results[tapped.connection_id] = ResultRecorder(self._name, codecs)
             event = self._describe_incoming(tapped.peer_name, tapped.message)
         elif isinstance(tapped.message, Prepared):
             event = StepPrepared(tapped.message.stage, node=self._name)
         elif tapped.is_reply and (task := self._tasks.pop(key, None)) is not None:
-            event = self._describe_result(task, tapped.message)
+            for result in self._results[tapped.connection_id].describe_reply(task, tapped.message):
+                self._write_event(result)
         if event is not None:
             self._write_event(event)
 
     def _describe_incoming(self, verifier: str, message: Message) -> Event | None:
         if isinstance(message, Admission):
-            layout = create_layout(message.model, message.stage_index)
-            self._residual_codec = StageCodecs(layout, message.compression).residual
             previous, is_evicted = self._settings, message.eviction is not None
             if message.owner == verifier:
                 self._settings = get_engine_settings(message)
@@ -94,52 +81,16 @@ class MessageRecorder:
                 message.inputs if isinstance(message, Forward) else [],
                 message.operands.inputs if isinstance(message, Audit) else [],
             )
-            forward, audit = map(_compute_digests, inputs)
+            forward, audit = map(compute_digests, inputs)
             return TaskReceived(
                 verifier, message.attempt, replica_hash, forward, audit, node=self._name
             )
-        if isinstance(message, SelfTest):
+        if isinstance(message, StrikeNotice) and message.strike_count:
             return StrikeReceived(message.reason, node=self._name)
         if isinstance(message, Progress) and message.step != self._committed_step_count:
             self._committed_step_count = message.step
             return ProgressReceived(message.step, node=self._name)
         return None
-
-    def _describe_result(self, task: Task, reply: Message) -> Event | None:
-        if isinstance(task, Upload) and isinstance(reply, WeightGradient):
-            return ResultSent("upload", task.attempt, tuple(task.microbatches), node=self._name)
-        if isinstance(task, Audit) and task.gradient_sample and isinstance(reply, Measurements):
-            inputs = _compute_digests(task.operands.inputs)
-            return ResultSent(
-                "audit", task.attempt, (), inputs, replica_hash=task.replica_hash, node=self._name
-            )
-        if isinstance(task, TakeOver):
-            fields = (
-                task.attempt,
-                tuple(task.microbatches),
-                _compute_digests(task.operands.inputs),
-            )
-            return ResultSent("takeover", *fields, replica_hash=task.replica_hash, node=self._name)
-        if not (isinstance(task, Forward | Backward) and isinstance(reply, Tensors)):
-            return None
-        results = reply.payloads
-        if task.compress_results and self._residual_codec is not None:
-            results = self._residual_codec.decompress(results, task.get_hand_offs())
-        return ResultSent(
-            kind="forward" if isinstance(task, Forward) else "backward",
-            attempt=task.attempt,
-            microbatches=tuple(task.microbatches),
-            inputs=_compute_digests(task.get_hand_offs()),
-            labels=_compute_digests(getattr(task, "labels", [])),
-            outputs=_compute_digests(results),
-            is_compressed=task.compress_results,
-            replica_hash=getattr(task, "replica_hash", None),
-            node=self._name,
-        )
-
-
-def _compute_digests(payloads: list[bytes]) -> tuple[Digest, ...]:
-    return tuple(map(compute_digest, payloads))
 
 
 def record_detector_loads(run_path: Path, name: str) -> None:

@@ -4,25 +4,35 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
-import msgspec
-
-from stagewise.detection.eviction_policy import STRIKE_DECAY_ATTEMPTS, WorkerRecord
+from stagewise.detection.worker_record import WorkerRecord, decode_record
 from stagewise.protocol.records import Strikes
 from stagewise.testing.history.events import DetectorLoaded, StrikeReceived, TaskReceived
 from stagewise.testing.history.history import History, is_delivery_attack
 
-_SCORE_TOLERANCE = 1e-6
-
 
 def check_strikes(history: History) -> Iterator[str]:
     """A worker that sends only honest results gets no strike, whatever the others send."""
-    attacking_names = set()
+    attacking_names, contradicted_names = set(), _collect_contradicted_names(history)
     for event in history.events:
         if isinstance(event, TaskReceived) and (attack := history.attacks.get(event.node)):
             if event.attempt.step >= attack.start_step and not is_delivery_attack(attack):
                 attacking_names.add(event.node)
-        elif isinstance(event, StrikeReceived) and event.node not in attacking_names:
+        elif (
+            isinstance(event, StrikeReceived)
+            and event.node not in attacking_names & contradicted_names
+        ):
             yield f"{event.node} sent only honest results, and got a strike: {event.detail}"
+
+
+def _collect_contradicted_names(history: History) -> set[str]:
+    """Return the workers with a digest that differs from an honest worker's, or from their own."""
+    return {
+        name
+        for result_id, votes in history.votes.items()
+        for digest, other in itertools.permutations(votes, 2)
+        for name in votes[digest]
+        if name in votes[other] or history.is_refuted(result_id, digest)
+    }
 
 
 def check_strike_durability(history: History) -> Iterator[str]:
@@ -43,18 +53,15 @@ def check_strike_durability(history: History) -> Iterator[str]:
             yield f"{event.node} was told of a strike that the ledger lacks: {event.detail}"
     for name, items in records.items():
         for old, new in itertools.pairwise(items):
-            attempt_count = new.strikes.attempt_number - old.strikes.attempt_number
-            is_new = new.evidence != old.evidence
-            expected = old.strikes.value + is_new - attempt_count / STRIKE_DECAY_ATTEMPTS
-            if new.strikes.value < expected - _SCORE_TOLERANCE:
-                yield f"{name} lost a strike between {old.strikes} and {new.strikes}"
+            earlier, later = old.strike_attempts, new.strike_attempts
+            is_added = len(later) > len(earlier) or new.evidence == old.evidence
+            if later[: len(earlier)] != earlier or not is_added:
+                yield f"{name} lost a strike between those of attempts {earlier} and {later}"
 
 
 def _collect_worker_records(history: History) -> defaultdict[str, list[WorkerRecord]]:
     records = defaultdict(list)
     for record in history.records:
         for worker_id, data in record.records.items() if isinstance(record, Strikes) else ():
-            records[history.names[worker_id]].append(
-                msgspec.msgpack.decode(data, type=WorkerRecord)
-            )
+            records[history.names[worker_id]].append(decode_record(data))
     return records

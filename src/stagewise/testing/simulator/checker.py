@@ -10,7 +10,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import Commit, Eviction, Record, Settings
 from stagewise.protocol.trusted import VerifierReport
-from stagewise.protocol.worker import SelfTest
+from stagewise.protocol.worker import StrikeNotice
 from stagewise.storage.entry import create_entry
 from stagewise.testing.history.checker import find_violations
 from stagewise.testing.history.events import EvictionRecorded
@@ -75,7 +75,7 @@ class RunChecker:
     def add_message(self, source: str, destination: str, message: Message) -> None:
         if isinstance(message, VerifierReport):
             check_memory(self._cluster, source, message)
-        elif isinstance(message, SelfTest):
+        elif isinstance(message, StrikeNotice):
             self._detectors.check_announced_strike(destination, message.reason)
         self._detectors.add_message(message)
 

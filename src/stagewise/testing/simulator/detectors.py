@@ -5,20 +5,19 @@ calls to each detector.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import AbstractContextManager
 from unittest import mock
 
-import msgspec
 from blake3 import blake3
 from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
-from stagewise.detection.eviction_policy import WorkerRecord
 from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.hand_offs.observation import Flag, Observation
 from stagewise.detection.state import decode_state
+from stagewise.detection.worker_record import decode_record
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import (
@@ -67,9 +66,7 @@ class DetectorChecker:
             case Refusal():
                 blob_ids = list(record.detectors)
         tables = [decode_state(read_blob(blob_id)).records for blob_id in filter(None, blob_ids)]
-        tables.append(
-            {key: msgspec.msgpack.decode(data, type=WorkerRecord) for key, data in encoded.items()}
-        )
+        tables.append({key: decode_record(data) for key, data in encoded.items()})
         for table in tables:
             self._durable_strikes.update((key, item.evidence) for key, item in table.items())
 
@@ -140,7 +137,6 @@ class DetectorChecker:
                 def record_flags(cohort: list[Observation], is_forward: bool) -> dict[int, Flag]:
                     flags = find_flags(cohort, is_forward)
                     for item in cohort:
-                        # In a later cohort, it is only the reference of a shadow share.
                         verdict = item, flags.get(item.microbatch), attempt_number
                         self.flags.setdefault(id(item), verdict)
                     return flags
@@ -153,7 +149,6 @@ class DetectorChecker:
                 inspector: Inspector,
                 forward: list[Observation],
                 backward: list[Observation],
-                claim_log_norms: Sequence[float],
             ) -> None:
                 for item in (*forward, *backward):
                     _, flag, number = self.flags.get(id(item), (item, None, 0))
@@ -162,7 +157,7 @@ class DetectorChecker:
                     elif flag:
                         fields = number, item.worker_id, item.microbatch
                         events.append(OutlierLearned(*fields, node="a verifier"))
-                super().end_attempt(inspector, forward, backward, claim_log_norms)
+                super().end_attempt(inspector, forward, backward)
 
         return mock.patch.object(hosting, "StageDetector", ObservedDetector)
 

@@ -7,7 +7,6 @@ from stagewise import config as sections
 from stagewise.adversaries.specification import AttackSpec, parse_attack_spec, place_attacks
 from stagewise.testing.history.history import GROSS_ATTACKS, MIN_GROSS_FACTOR
 
-# No attack here is below the published detection limits, so none may reach a commit.
 _ATTACKS = (*GROSS_ATTACKS, f"scale,factor={MIN_GROSS_FACTOR}", "drift", "withhold")
 _REVIEWER_MODES = ("honest", "honest", "attack", "contradict", "withhold")
 # With these values, a short run of a small model takes the code paths of a long run of a large one.
@@ -21,7 +20,7 @@ _SMALL_CONSTANTS = {
     "training.snapshot.RANGE_SIZE": 500,
     "storage.blobs.BACKGROUND_BYTES_PER_SECOND": 500_000,
     "verifier.durability.SNAPSHOT_LIFETIME_ATTEMPTS": 2,
-    "verifier.attempt.tasks.INSPECTION_BATCH_ELEMENTS": 1024,
+    "verifier.attempt.inspection.INSPECTION_BATCH_ELEMENTS": 1024,
     "verifier.node.SCRUB_SECONDS": 5.0,
     "verifier.scheduling.replica_feed.CHUNK_SIZE": 8192,
 }
