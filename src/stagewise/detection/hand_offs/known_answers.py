@@ -15,8 +15,8 @@ import numpy as np
 from stagewise.config import ModelConfig
 from stagewise.detection.hand_offs.sketch import Sketcher
 
-TOKEN_MAGNITUDE = 2.0**48
-"""The largest activation that a stage hands on."""
+TOKEN_MAGNITUDE = 2.0**40
+"""From 2**48 on, a token's norm is not finite in the exact arithmetic."""
 LOSS_TOLERANCE = 1e-3
 """Relative to the first loss, and for the others to the largest loss that the head allows."""
 LOGIT_TOLERANCE = 2.0**-7

@@ -32,7 +32,6 @@ def create_settings(
     config_overrides += [
         f"training.seed={seed}",
         "training.step_count=1000000",
-        "local.alternate_kernel_fraction=0.2",
         "local.emulate_links=true",
         f"local.rate_scale={RATE_SCALES[shape]}",
         f"local.delay_scale={DELAY_SCALE}",
