@@ -43,7 +43,7 @@ CASES_OF_SEVERAL_TILES = {
 SHARED_MEMORY_BYTES = {86: 99 * 1024, 90: 227 * 1024}
 # The assembler may fuse an addition or multiplication that names no rounding mode.
 INEXACT_INSTRUCTION = re.compile(
-    r"\b(?:(?:fma|mad|div|rcp|sqrt|atom|red)\.\S*f\d\d|(?:add|sub|mul)(?:\.ftz)?\.f\d\d|\S+\.approx)"
+    r"\b(?:(?:fma|mad|div\.full|atom|red)\.\S*f\d\d|(?:add|sub|mul)(?:\.ftz)?\.f\d\d|\S+\.approx)"
 )
 
 requires_triton = pytest.mark.skipif(

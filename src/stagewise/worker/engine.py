@@ -11,7 +11,6 @@ import logging
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
-from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
@@ -47,7 +46,7 @@ from stagewise.worker.health import DeviceHealth
 from stagewise.worker.memory import MAX_GRADIENT_COUNT, estimate_cache_bytes
 from stagewise.worker.repetition import MAX_BATCH_TOKEN_COUNT, Repetition
 from stagewise.worker.replicas import ReplicaStore
-from stagewise.worker.results import format_results
+from stagewise.worker.results import create_codecs, format_results
 from stagewise.worker.self_test import SelfTest
 
 logger = logging.getLogger(__name__)
@@ -97,7 +96,7 @@ class Engine:
         spare_bytes: int = 0,
     ) -> None:
         """`spare_bytes` is the device's memory beyond `estimate_device_bytes`."""
-        self.codecs = StageCodecs(layout, compression)
+        self.codecs, self._compression = create_codecs(executor, compression), compression
         self.counter = PassCounter()
         self.max_batch_size = min(
             MAX_BATCH_SIZE, MAX_BATCH_TOKEN_COUNT // layout.model.sequence_length
@@ -296,6 +295,7 @@ class Engine:
         """It lasts until the process ends. Saved tensors of the other back end are unusable."""
         if not self._executor.uses_reference_backend:
             self._executor = self._executor.create_variant(self.codecs.layout, True)
+            self.codecs = create_codecs(self._executor, self._compression)
             self._attempts, self._audit_sum = {}, None
             self._replicas.discard_prepared_weights()
             logger.warning("After a second wrong result, this worker uses slower, plain kernels.")

@@ -2,7 +2,9 @@
 
 from collections.abc import Sequence
 
+from stagewise.codecs.floats import CPU_DEVICE
 from stagewise.codecs.stage import StageCodecs
+from stagewise.config import CompressionConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.worker import (
@@ -15,6 +17,12 @@ from stagewise.protocol.worker import (
 )
 
 
+def create_codecs(executor: StageExecutor, compression: CompressionConfig) -> StageCodecs:
+    """With the reference back end they run on the CPU, because the device's codecs may be wrong."""
+    device = CPU_DEVICE if executor.uses_reference_backend else executor.device
+    return StageCodecs(executor.layout, compression, device)
+
+
 def compute_outputs(
     executor: StageExecutor,
     codecs: StageCodecs,
@@ -23,7 +31,7 @@ def compute_outputs(
     labels: Sequence[bytes],
 ) -> list[bytes]:
     outputs = executor.run_forward(keys, codecs.decode_inputs(inputs), codecs.decode_labels(labels))
-    return codecs.encode_outputs(outputs)
+    return codecs.encode_outputs(outputs.to(codecs.device))
 
 
 def compute_input_gradients(
@@ -33,15 +41,15 @@ def compute_input_gradients(
     output_gradients: Sequence[bytes],
 ) -> list[bytes]:
     gradients = executor.run_backward(keys, codecs.decode_output_gradients(output_gradients))
-    return [b""] * len(keys) if gradients is None else codecs.encode_input_gradients(gradients)
+    if gradients is None:
+        return [b""] * len(keys)
+    return codecs.encode_input_gradients(gradients.to(codecs.device))
 
 
 def compute_upload(
     executor: StageExecutor, codecs: StageCodecs, keys: Sequence[int], upload_format: UploadFormat
 ) -> Buffer:
-    gradient = executor.compute_weight_gradient(keys)
-    if executor.uses_reference_backend:  # The device's fused encoder may be the wrong kernel.
-        gradient = gradient.cpu()
+    gradient = executor.compute_weight_gradient(keys).to(codecs.device)
     return codecs.get_gradient_codec(upload_format.codec).encode(gradient, upload_format.seed)
 
 

@@ -17,6 +17,7 @@ from stagewise.protocol.worker import Operands, UploadFormat
 from stagewise.worker.costs import PassCounter
 from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.repetition import Repetition
+from stagewise.worker.results import create_codecs
 
 DEFAULT_UPLOAD_CODEC = "float32"
 SHORT_SEQUENCE_LENGTH = 16
@@ -26,21 +27,22 @@ class SeededTask:
     """Random weights and operands for a stage."""
 
     def __init__(self, layout: StageLayout, compression: CompressionConfig) -> None:
-        self.layout, self._codecs = layout, StageCodecs(layout, compression)
+        self.layout, self._compression = layout, compression
         model, generator = layout.model, torch.Generator().manual_seed(0)
         self._weights = _draw_weights(layout, generator)
         shape = (1, model.sequence_length)
         token_ids = torch.randint(model.vocabulary_size, shape, generator=generator)
         tokens = encode_tokens(token_ids.numpy())
         hand_offs = torch.randn(2, *shape, model.hidden_size, generator=generator)
-        hidden, gradient = map(self._codecs.hand_off.encode, hand_offs)
+        hidden, gradient = map(StageCodecs(layout, compression).hand_off.encode, hand_offs)
         self._operands = Operands(tokens if layout.is_first else hidden, tokens, gradient)
 
     def compute_digests(
         self, executor: StageExecutor, upload_codec: str = DEFAULT_UPLOAD_CODEC
     ) -> list[bytes]:
         """Return the digests of the output, the input gradient and the upload."""
-        repetition = Repetition(executor.create_sibling(), self._codecs, PassCounter())
+        codecs = create_codecs(executor, self._compression)
+        repetition = Repetition(executor.create_sibling(), codecs, PassCounter())
         repetition.executor.load_weights(self._weights)
         outputs, input_gradients = repetition.run_passes(self._operands, is_summed=True)
         upload = repetition.compute_upload_digest(UploadFormat(upload_codec, seed=0))
