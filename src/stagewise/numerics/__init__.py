@@ -8,5 +8,6 @@ the package that uses it, unless several do. An edit to any module with kernels 
   replicas are hashed. They use neither `fastmath` nor `numerics.vectors`.
 - A kernel with a signature compiles on import, so `stagewise --help` and `status` must not import
   one. Others compile at their first call, which `model.warm_up` makes before a task has a deadline.
-- Each model operation exists in `model.operations` and in `model.cpu_operations`. Change both.
+- What workers compute is defined in `exact`. Its kernels use `exact.cpu.vectors`.
+- A function that only kernels call is a `jit.compile_helper`, which compiles faster.
 """

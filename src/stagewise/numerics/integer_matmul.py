@@ -2,12 +2,10 @@
 
 A CPU multiplies twice as many int16 as float32 values in one instruction, and the integer result is
 the same on every CPU. LLVM does not keep a tile of sums in registers by itself, so the inner loop
-is written in its portable vector types. Products of bytes, with int16 sums, double the rate again.
+is written in its portable vector types.
 """
 
-import functools
-from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
@@ -23,15 +21,16 @@ COLUMN_MULTIPLE = 64
 # The sums of a tile take half of the vector registers.
 _LANE_COUNT, _VECTOR_COUNT = (16, 4) if "+avx512bw" in CPU_FEATURES else (8, 2)
 
-_INT8, _INT16, _INT32 = map(ir.IntType, (8, 16, 32))
+_INT32 = ir.IntType(32)
+_PAIRS, _SUMS = ir.VectorType(ir.IntType(16), 2 * _LANE_COUNT), ir.VectorType(_INT32, _LANE_COUNT)
 
 
-def pack_matrix(matrix: np.ndarray, dtype: torch.dtype = torch.int16) -> np.ndarray:
-    """Return an integer matrix as [row pairs, padded columns, 2], for the products below."""
+def pack_matrix(matrix: np.ndarray) -> np.ndarray:
+    """Return an integer matrix as [row pairs, padded columns, 2], for `multiply_rows`."""
     row_count, column_count = matrix.shape
     shape = (row_count + row_count % 2, column_count + -column_count % COLUMN_MULTIPLE)
     # Unlike NumPy, torch aligns the result to a cache line.
-    pairs = torch.empty(shape[0] // 2, shape[1], 2, dtype=dtype).numpy()
+    pairs = torch.empty(shape[0] // 2, shape[1], 2, dtype=torch.int16).numpy()
     padded = np.zeros(shape, pairs.dtype)
     padded[:row_count, :column_count] = matrix
     return np.stack((padded[0::2], padded[1::2]), axis=2, out=pairs)
@@ -54,30 +53,8 @@ def emit_pair_products(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -
     return builder.add(*_emit_halves(builder, products))
 
 
-def _emit_byte_products(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -> ir.Value:
-    """The same for unsigned and signed bytes. The instruction saturates its int16 result."""
-    wide_type = ir.VectorType(_INT32, left.type.count // 2)
-    halves = zip(_emit_halves(builder, left), _emit_halves(builder, right), strict=True)
-    total = builder.add(
-        *(builder.mul(builder.sext(b, wide_type), builder.zext(a, wide_type)) for a, b in halves)
-    )
-    for operator, limit in ((">", wide_type(-(2**15))), ("<", wide_type(2**15 - 1))):
-        total = builder.select(builder.icmp_signed(operator, total, limit), total, limit)
-    return builder.trunc(total, ir.VectorType(_INT16, wide_type.count))
-
-
-class _Tile(NamedTuple):
-    """The `ROW_MULTIPLE` x `vector_count` vectors of sums that stay in registers."""
-
-    pair_type: ir.VectorType
-    sum_type: ir.VectorType
-    vector_count: int
-    emit_products: Callable[[ir.IRBuilder, ir.Value, ir.Value], ir.Value]
-
-
-def _emit_tile(
-    tile: _Tile, context: Any, builder: ir.IRBuilder, signature: Any, arguments: Any
-) -> None:
+def _emit_tile(context: Any, builder: ir.IRBuilder, signature: Any, arguments: Any) -> None:
+    """The `ROW_MULTIPLE` x `_VECTOR_COUNT` vectors of sums stay in registers."""
     left, right, output = (
         context.make_array(array_type)(context, builder, array)
         for array_type, array in zip(signature.args[:3], arguments, strict=False)
@@ -91,49 +68,34 @@ def _emit_tile(
         return builder.bitcast(pointer, element_type.as_pointer())
 
     rows = [builder.add(first_row, constant(index)) for index in range(ROW_MULTIPLE)]
-    offsets = [constant(index * tile.sum_type.count) for index in range(tile.vector_count)]
+    offsets = [constant(index * _SUMS.count) for index in range(_VECTOR_COUNT)]
     columns = [builder.add(first_column, offset) for offset in offsets]
-    sums = [
-        [cgutils.alloca_once_value(builder, tile.sum_type(None)) for _ in columns] for _ in rows
-    ]
+    sums = [[cgutils.alloca_once_value(builder, _SUMS(None)) for _ in columns] for _ in rows]
     with cgutils.for_range(builder, pair_count) as loop:
         depth = builder.add(loop.index, loop.index)
         pointers = (
-            get_pointer(right, depth, column_count, builder.add(column, column), tile.pair_type)
+            get_pointer(right, depth, column_count, builder.add(column, column), _PAIRS)
             for column in columns
         )
         vectors = [builder.load(pointer, align=2) for pointer in pointers]
         for row, row_sums in zip(rows, sums, strict=True):
             word_type = ir.VectorType(_INT32, 1)
             pair = builder.load(get_pointer(left, row, row_size, depth, word_type), align=2)
-            pairs = builder.bitcast(_emit_shuffle(builder, pair, [0] * _LANE_COUNT), tile.pair_type)
+            pairs = builder.bitcast(_emit_shuffle(builder, pair, [0] * _LANE_COUNT), _PAIRS)
             for vector, total in zip(vectors, row_sums, strict=True):
-                products = tile.emit_products(builder, pairs, vector)
+                products = emit_pair_products(builder, pairs, vector)
                 builder.store(builder.add(builder.load(total), products), total)
     for row, row_sums in zip(rows, sums, strict=True):
         for column, total in zip(columns, row_sums, strict=True):
-            pointer = get_pointer(output, row, column_count, column, tile.sum_type)
+            pointer = get_pointer(output, row, column_count, column, _SUMS)
             builder.store(builder.load(total), pointer, align=2)
 
 
-def _create_tile_product(
-    element_type: ir.IntType, vector_count: int, emit_products: Callable[..., ir.Value]
+@define_intrinsic
+def _multiply_tile(
+    _: Any, left: Any, right: Any, output: Any, row_size: Any, row: Any, column: Any
 ) -> Any:
-    lane_count = 32 * _LANE_COUNT // element_type.width
-    sum_type = ir.VectorType(ir.IntType(2 * element_type.width), lane_count // 2)
-    tile = _Tile(ir.VectorType(element_type, lane_count), sum_type, vector_count, emit_products)
-
-    def infer_type(
-        _: Any, left: Any, right: Any, output: Any, row_size: Any, row: Any, column: Any
-    ) -> Any:
-        signature = types.void(left, right, output, row_size, row, column)
-        return signature, functools.partial(_emit_tile, tile)
-
-    return define_intrinsic(infer_type)
-
-
-_multiply_tile = _create_tile_product(_INT16, _VECTOR_COUNT, emit_pair_products)
-_multiply_byte_tile = _create_tile_product(_INT8, 2, _emit_byte_products)
+    return types.void(left, right, output, row_size, row, column), _emit_tile
 
 
 @compile_kernel("void(i2[::1], i8, i2[:, :, ::1], i4[:, ::1])")
@@ -146,20 +108,3 @@ def multiply_rows(left: np.ndarray, row_size: int, right: np.ndarray, output: np
     for column in range(0, output.shape[1], _VECTOR_COUNT * _LANE_COUNT):
         for row in range(0, output.shape[0], ROW_MULTIPLE):
             _multiply_tile(left, right, output, row_size, row, column)
-
-
-@compile_kernel("void(u1[::1], i8, i1[:, :, ::1], i2[:, ::1], u2[::1])")
-def multiply_byte_rows(
-    left: np.ndarray, row_size: int, right: np.ndarray, output: np.ndarray, buffer: np.ndarray
-) -> None:
-    """Like `multiply_rows`, modulo 2**16. `left` is below 128, and `row_size` is even.
-
-    `buffer` needs `row_size` elements for each row of `output`.
-    """
-    # Broadcasting 32 bits needs only a load, and 16 bits would need a shuffle.
-    pairs, words = left.view(np.uint16), buffer.view(np.uint32)
-    for index in range(len(pairs)):
-        words[index] = np.uint32(pairs[index]) | np.uint32(pairs[index]) << 16
-    for column in range(0, output.shape[1], 4 * _LANE_COUNT):
-        for row in range(0, output.shape[0], ROW_MULTIPLE):
-            _multiply_byte_tile(buffer, right, output, row_size, row, column)

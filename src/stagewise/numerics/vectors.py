@@ -1,9 +1,9 @@
 """A SIMD vector of 16 float32 lanes for numba kernels.
 
-LLVM's auto-vectorizer does not keep a matrix tile in registers, does not vectorize `exp`, and
-leaves short rows to a scalar loop. Explicit vectors are portable: LLVM maps one to one AVX-512
-register, two AVX2 registers or four NEON registers. Products and sums may be fused, so results
-differ between processors in the last bit.
+LLVM's auto-vectorizer does not keep a matrix tile in registers, and leaves short rows to a scalar
+loop. Explicit vectors are portable: LLVM maps one to one AVX-512 register, two AVX2 registers or
+four NEON registers. Products and sums may be fused, so results differ between processors in the
+last bit. `exact.cpu.vectors` has the unfused types, which share the `emit_` functions.
 
 Arrays are two-dimensional, with contiguous rows. A uint16 array is loaded as bfloat16. Indices are
 not checked.
@@ -79,76 +79,6 @@ def _register_operator(function: Callable[..., Any], instruction: str) -> None:
 for _name, _instruction in {"add": "fadd", "sub": "fsub", "mul": "fmul", "truediv": "fdiv"}.items():
     _register_operator(getattr(operator, _name), _instruction)
     _register_operator(getattr(operator, f"i{_name}"), _instruction)
-
-
-@define_intrinsic
-def broadcast_scalar(_: Any, scalar: Any) -> Any:
-    """Return a vector with `scalar` in every lane."""
-    return VECTOR(scalar), lambda context, builder, _, arguments: _emit_cast(
-        context, builder, arguments[0], scalar
-    )
-
-
-@define_intrinsic
-def get_lane_indices(_: Any) -> Any:
-    """Return the vector 0, 1, ... 15."""
-    return VECTOR(), lambda _, builder, *__: builder.sitofp(_LANE_INDICES, FLOATS)
-
-
-@define_intrinsic
-def select_if_less(_: Any, left: Any, right: Any, if_less: Any, otherwise: Any) -> Any:
-    """Return `if_less` in the lanes where `left < right`. Any argument may be a scalar."""
-
-    def emit(context: Any, builder: ir.IRBuilder, signature: Any, arguments: Any) -> ir.Value:
-        pairs = zip(arguments, signature.args, strict=True)
-        values = [_emit_cast(context, builder, *pair) for pair in pairs]
-        return builder.select(builder.fcmp_ordered("<", *values[:2]), *values[2:])
-
-    return VECTOR(left, right, if_less, otherwise), emit
-
-
-def _create_reduction(combine: Callable[[ir.IRBuilder, ir.Value, ir.Value], ir.Value]) -> Any:
-    def emit(_: Any, builder: ir.IRBuilder, __: Any, arguments: Any) -> ir.Value:
-        value = arguments[0]
-        for distance in (8, 4, 2, 1):
-            order = ir.Constant(_INTEGERS, [lane ^ distance for lane in range(LANE_COUNT)])
-            value = combine(builder, value, builder.shuffle_vector(value, value, order))
-        return builder.extract_element(value, cgutils.int32_t(0))
-
-    return define_intrinsic(lambda _, vector: (types.float32(VECTOR), emit))
-
-
-sum_lanes = _create_reduction(ir.IRBuilder.fadd)
-find_max_lane = _create_reduction(
-    lambda builder, left, right: builder.select(builder.fcmp_ordered("<", left, right), right, left)
-)
-
-
-@define_intrinsic
-def compute_exp(_: Any, vector: Any) -> Any:
-    """Return `exp(vector)` within 2 ulp: 0 below -87, `exp(88)` above 88, and NaN for NaN."""
-
-    def emit(_: Any, builder: ir.IRBuilder, __: Any, arguments: Any) -> ir.Value:
-        def multiply_add(*operands: ir.Value | float) -> ir.Value:
-            vectors = [FLOATS(item) if isinstance(item, float) else item for item in operands]
-            return emit_call(builder, "llvm.fmuladd.v16f32", FLOATS, *vectors)
-
-        is_large = builder.fcmp_ordered(">", arguments[0], FLOATS(88.0))
-        value = builder.select(is_large, FLOATS(88.0), arguments[0])
-        # Adding 1.5 * 2**23 rounds to an integer, and leaves it in the low bits with its bias.
-        rounding_offset = 1.5 * 2**23 + 127
-        shifted = multiply_add(value, 1.4426950408889634, rounding_offset)
-        exponent = builder.fsub(shifted, FLOATS(rounding_offset))
-        remainder = multiply_add(exponent, -0.693359375, value)  # ln 2, in two parts.
-        remainder = multiply_add(exponent, 2.12194440e-4, remainder)
-        series = FLOATS(1 / 5040)
-        for factorial in (720, 120, 24, 6, 2, 1, 1):
-            series = multiply_add(series, remainder, 1 / factorial)
-        scale = builder.shl(builder.bitcast(shifted, _INTEGERS), _INTEGERS(23))
-        result = builder.fmul(series, builder.bitcast(scale, FLOATS))
-        return builder.select(builder.fcmp_ordered("<", value, FLOATS(-87.0)), FLOATS(0.0), result)
-
-    return VECTOR(VECTOR), emit
 
 
 def emit_transposition(builder: ir.IRBuilder, rows: list[ir.Value]) -> list[ir.Value]:

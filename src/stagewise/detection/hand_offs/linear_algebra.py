@@ -28,7 +28,7 @@ def accumulate_product(left: np.ndarray, right: np.ndarray, output: np.ndarray) 
     if len(right) != depth or output.shape != (row_count, column_count):
         raise ValueError("the shapes of left, right and output do not match")
     whole_count = column_count - column_count % PANEL_WIDTH
-    # Unlike `multiply_into`, this copies only a last, partial panel.
+    # Only a last, partial panel is copied.
     for start in range(0, depth, PANEL_DEPTH):
         stop = min(start + PANEL_DEPTH, depth)
         for column in range(0, whole_count, PANEL_WIDTH):
