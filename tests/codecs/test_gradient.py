@@ -5,7 +5,8 @@ import torch
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
 from stagewise.config import ModelConfig
-from stagewise.model.layout import EMBEDDING_NAME, create_layout
+from stagewise.model.layout import create_layout
+from stagewise.model.parameters import EMBEDDING_NAME
 
 ALL_CODECS = ("float32", "bfloat16", *INTEGER_CODECS)
 LAYOUT = create_layout(ModelConfig(), 0)

@@ -9,6 +9,7 @@ import pytest
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.detection.uploads.checksum import has_absent_token_gradient, list_checkable_codecs
+from stagewise.model.parameters import EMBEDDING_NAME
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -59,7 +60,7 @@ def test_gradient_of_other_samples_is_flagged(stage_index):
 def test_tiny_first_token_gives_no_violation(factor, size):
     model = msgspec.structs.replace(MODEL, hidden_size=size, layer_count=30, sequence_length=4)
     pipeline, samples = Pipeline(RunConfig(model=model)), np.array([[0, 1, 2, 3, 4]])
-    pipeline.layouts[0].split_fused(pipeline._states[0].replica).embedding[0] *= factor
+    pipeline.layouts[0].split(pipeline._states[0].replica)[EMBEDDING_NAME][0] *= factor
     for batch in pipeline.run_batch(samples):
         flag = batch.evaluate_upload(batch.compute_gradient([0]), 1, "int8")
         assert not (flag and flag.is_violation)
@@ -123,9 +124,9 @@ def test_upload_without_hand_offs_is_an_outlier():
 def test_true_gradient_with_a_massive_inner_channel_is_confirmed(codec_name):
     config = RunConfig(model=MODEL)
     pipeline = Pipeline(config)
-    [layer] = pipeline.layouts[1].split_fused(pipeline._states[1].replica).layers
-    layer.gate_up[-1] *= 300
-    layer.down[:, -1] /= 300
+    weights = pipeline.layouts[1].split(pipeline._states[1].replica)
+    weights["model.layers.1.mlp.up_proj.weight"][-1] *= 300
+    weights["model.layers.1.mlp.down_proj.weight"][:, -1] /= 300
     batch = pipeline.run_batch(Sampler(config).get_samples(range(SHARE_SIZE)))[1]
     gradient = batch.compute_gradient(range(SHARE_SIZE))
     assert batch.evaluate_upload(gradient, SHARE_SIZE, codec_name) is None

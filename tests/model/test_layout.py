@@ -52,7 +52,8 @@ def test_split_returns_views_and_flatten_inverts_it():
     flat = torch.arange(layout.parameter_count + 3.0)[3:]
     tensors = layout.split(flat)
     assert torch.equal(layout.flatten(tensors), flat)
-    fused = layout.split_fused(flat).layers[1].query_key_value
+    views = {weight.parameters[0].name: view for weight, view in layout.split_weights(flat)}
+    fused = views["model.layers.1.self_attn.q_proj.weight"]
     parts = [tensors[f"model.layers.1.self_attn.{name}_proj.weight"] for name in "qkv"]
     assert torch.equal(fused, torch.cat(parts))
     assert fused.data_ptr() == parts[0].data_ptr()

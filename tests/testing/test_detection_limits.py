@@ -4,6 +4,7 @@ import pytest
 
 from stagewise.detection.hand_offs.losses import LossFeature
 from stagewise.detection.hand_offs.rules import LAST_STAGE_THRESHOLDS, LOSS_THRESHOLDS
+from stagewise.model.parameters import EMBEDDING_NAME
 from stagewise.training import state
 from tests.testing.harness_runs import create_harness
 
@@ -49,7 +50,7 @@ def test_deep_model_with_zero_embeddings_trains(monkeypatch, factor, stride):
     def create_zero_embeddings(layout, seed):
         weights = create_weights(layout, seed)
         if layout.is_first:
-            layout.split_fused(weights).embedding[::stride] *= factor
+            layout.split(weights)[EMBEDDING_NAME][::stride] *= factor
         return weights
 
     monkeypatch.setattr(state, "create_initial_weights", create_zero_embeddings)

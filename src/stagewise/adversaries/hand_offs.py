@@ -16,7 +16,7 @@ from stagewise.adversaries.base import (
     compute_row_rms,
     create_direction,
 )
-from stagewise.model.layout import EMBEDDING_NAME
+from stagewise.model.parameters import EMBEDDING_NAME
 
 
 @dataclasses.dataclass(kw_only=True)

@@ -15,7 +15,7 @@ from stagewise.adversaries.base import (
     create_direction,
 )
 from stagewise.config import NonNegativeInt, PositiveInt
-from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES
+from stagewise.model.parameters import EMBEDDING_NAME, Role
 
 Tensors = dict[str, Tensor]
 MIN_NORM = 1e-30
@@ -60,7 +60,7 @@ class UploadForgery(Adversary, abc.ABC):
         if self.row_count is not None:
             change = _select_largest_rows(change, self.row_count)
         if self.evades_checksum:
-            change = _project_to_null_space(change, context.layout.split(context.weights))
+            change = _project_to_null_space(change, context)
         scale = self.get_size() * _compute_norm(gradients) / _compute_norm(change)
         return gradients | {name: gradients[name] + scale * change[name] for name in change}
 
@@ -87,14 +87,15 @@ def _select_largest_rows(tensors: Tensors, row_count: int) -> Tensors:
     return {name: tensors[name] * (norms[name] >= threshold) for name in norms}
 
 
-def _project_to_null_space(change: Tensors, weights: Tensors) -> Tensors:
+def _project_to_null_space(change: Tensors, context: AttackContext) -> Tensors:
     """Return `change` without the antisymmetric part that it adds to the checksum's identity."""
     change = {name: tensor.clone() for name, tensor in change.items()}
     terms, gain = [], torch.ones(())
-    for name, weight in weights.items():
-        if weight.ndim == 1:
+    for name, weight in context.layout.split(context.weights).items():
+        role = context.layout.parameters[name].role
+        if role is Role.NORM_GAIN:
             gain = weight  # Each norm precedes the matrices that read its output.
-        elif name in change and name.endswith(OUTPUT_SUFFIXES):
+        elif name in change and role is Role.OUTPUT_PROJECTION:
             terms.append((weight.T, change[name].T, torch.ones(())))
         elif name in change:
             terms.append((weight * gain, change[name], gain))

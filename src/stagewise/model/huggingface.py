@@ -22,7 +22,8 @@ import safetensors
 
 from stagewise.config import ModelConfig
 from stagewise.model.errors import CheckpointError
-from stagewise.model.layout import EMBEDDING_NAME, HEAD_NAME, StageLayout, create_layout
+from stagewise.model.layout import StageLayout, create_layout
+from stagewise.model.parameters import EMBEDDING_NAME, HEAD_NAME
 from stagewise.model.repository import (
     compute_model_fingerprint,
     find_model_file,

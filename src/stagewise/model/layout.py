@@ -11,41 +11,18 @@ import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache, cached_property
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING
 
 from stagewise.config import ModelConfig
 from stagewise.exact import MAX_PRODUCT_LENGTH
 from stagewise.model.architecture import create_stage_block, get_head_size, get_key_value_head_count
 from stagewise.model.blocks import Block, Weight
-from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME, Parameter
+from stagewise.model.parameters import Parameter
 
 if TYPE_CHECKING:
     from torch import Tensor
 
     from stagewise.exact.backend import Array
-
-OUTPUT_SUFFIXES = ("o_proj.weight", "down_proj.weight")
-"""Of the matrices whose rows are the channels of the residual stream."""
-
-
-class LayerTensors(NamedTuple):
-    """Views of one layer in a flat vector. Matrices are [outputs, inputs]."""
-
-    attention_norm: Tensor
-    query_key_value: Tensor
-    attention_output: Tensor
-    mlp_norm: Tensor
-    gate_up: Tensor
-    down: Tensor
-
-
-class StageTensors(NamedTuple):
-    """Views of one stage in a flat vector. A tensor that the stage does not have is None."""
-
-    embedding: Tensor | None
-    layers: list[LayerTensors]
-    final_norm: Tensor | None
-    head: Tensor | None
 
 
 @dataclass(frozen=True)
@@ -95,11 +72,6 @@ class StageLayout:
     def parameter_count(self) -> int:
         return sum(self.sizes)
 
-    @cached_property
-    def row_count(self) -> int:
-        """The number of rows of all parameters. A vector is one row."""
-        return sum(math.prod(shape[:-1]) for shape in self.shapes.values())
-
     def split(self, flat: Tensor) -> dict[str, Tensor]:
         """Return a view of `flat` for each parameter."""
         self._check_flat_shape(flat)
@@ -114,16 +86,6 @@ class StageLayout:
         self._check_flat_shape(flat)
         for weight, positions in self._weight_positions:
             yield weight, flat[positions].reshape(weight.shape)
-
-    def split_fused(self, flat: Tensor) -> StageTensors:
-        """Return views of `flat` in which query/key/value and gate/up are one matrix each."""
-        views = (view for _, view in self.split_weights(flat))
-        embedding = next(views) if EMBEDDING_NAME in self.parameters else None
-        layers = [
-            LayerTensors(*(next(views) for _ in LayerTensors._fields)) for _ in self.layer_indices
-        ]
-        tensors = self.split(flat)
-        return StageTensors(embedding, layers, tensors.get(FINAL_NORM_NAME), tensors.get(HEAD_NAME))
 
     def flatten(self, tensors: Mapping[str, Tensor]) -> Tensor:
         """Concatenate this stage's entries of `tensors` into a new float32 CPU vector."""

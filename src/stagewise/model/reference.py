@@ -13,13 +13,8 @@ from torch.nn import functional
 
 from stagewise.config import ModelConfig
 from stagewise.exact.reference import MIN_UNIT_ENERGY
-from stagewise.model.layout import (
-    EMBEDDING_NAME,
-    FINAL_NORM_NAME,
-    HEAD_NAME,
-    StageLayout,
-    create_layout,
-)
+from stagewise.model.layout import StageLayout, create_layout
+from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME
 from stagewise.model.rotary import compute_rotary_angles
 
 VALIDATION_BATCH_TOKENS = 2048

@@ -23,6 +23,7 @@ from stagewise.detection.hand_offs.projection import (
     project_tokens,
 )
 from stagewise.model.layout import StageLayout
+from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME
 from stagewise.numerics.buffers import allocate_floats
 
 MIN_BFLOAT16_TABLE_BYTES = 256 << 20
@@ -62,13 +63,13 @@ class Sketcher:
         self._model = layout.model
         self._projection = projection
         if layout.is_first or layout.is_last:
-            tensors = layout.split_fused(replica.detach())
-            if tensors.embedding is not None:
-                self._embedding = _copy_table(tensors.embedding)
-            if tensors.head is not None and tensors.final_norm is not None:
-                self._head, head = _copy_table(tensors.head), tensors.head.numpy()
+            tensors = layout.split(replica.detach())
+            if layout.is_first:
+                self._embedding = _copy_table(tensors[EMBEDDING_NAME])
+            if layout.is_last:
+                self._head, head = _copy_table(tensors[HEAD_NAME]), tensors[HEAD_NAME].numpy()
                 self._mean_head_row = head.mean(0)
-                self._final_gain = tensors.final_norm.numpy().copy()
+                self._final_gain = tensors[FINAL_NORM_NAME].numpy().copy()
                 # The final norm bounds the hidden state, and so every logit.
                 row_norm = np.sqrt(np.vecdot(head, head).max())
                 max_gain = np.abs(self._final_gain).max()

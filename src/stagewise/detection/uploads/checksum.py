@@ -24,8 +24,8 @@ from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.hand_offs.observation import Flag
-from stagewise.model.layout import EMBEDDING_NAME, StageLayout
-from stagewise.model.parameters import Role
+from stagewise.model.layout import StageLayout
+from stagewise.model.parameters import EMBEDDING_NAME, Role
 from stagewise.model.reference import MIN_UNIT_ENERGY
 from stagewise.protocol.parts import Buffer
 
