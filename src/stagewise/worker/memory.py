@@ -4,6 +4,7 @@ from stagewise.model.layout import StageLayout
 from stagewise.model.memory import (
     MAX_SAVED_BYTES,
     PLANNED_ATTEMPT_COUNT,
+    estimate_pass_bytes,
     estimate_saved_bytes,
     estimate_share_bytes,
 )
@@ -32,8 +33,9 @@ def estimate_device_bytes(layout: StageLayout) -> int:
     flat_bytes, microbatch_bytes = 4 * layout.parameter_count, estimate_saved_bytes(layout)
     saved_bytes = MAX_SAVED_BYTES // microbatch_bytes * microbatch_bytes
     deltas_bytes = PLANNED_ATTEMPT_COUNT * layout.parameter_count // 4
+    pass_bytes = estimate_pass_bytes(layout)
     # A version is rebuilt between passes, when at most one forward pass is still saved.
-    working_bytes = max(2 * microbatch_bytes, flat_bytes + microbatch_bytes // 2)
+    working_bytes = max(pass_bytes, flat_bytes + min(pass_bytes, microbatch_bytes // 2))
     return flat_bytes + deltas_bytes + estimate_cache_bytes(layout, 0) + saved_bytes + working_bytes
 
 
