@@ -17,27 +17,30 @@ import msgspec
 from attack_matrix_report import HEADER, format_row, list_failures
 
 from stagewise.detection.hand_offs.inspector import Inspector
+from stagewise.detection.votes import Vote
 from stagewise.testing.harness.cases import Case, create_cases
 from stagewise.testing.harness.matrix import CaseResult, run_forked_cases
 from stagewise.testing.harness.options import configure_process, create_parser, create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
-from stagewise.verifier.attempt.auditors import Auditors
-from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.attempt.inspection import Inspection
+from stagewise.verifier.attempt.reduction import Reduction
+from stagewise.verifier.audits.auditors import Auditors
 
 
 def disable_verification() -> None:
     """Patch this process so that no result is flagged and every claim counts as confirmed."""
 
-    async def confirm_claims(*_: object, **__: object) -> list[object]:
-        return []
+    def create_vote(auditors: Auditors, *_: object) -> Vote:
+        return Vote(claimant_id=0, digests={}, auditor_count=0, quorum=auditors.quorum)
 
     async def accept_upload(*_: object, **__: object) -> None:
         return None
 
     mock.patch.object(Inspector, "find_flags", lambda *_: {}).start()
-    mock.patch.object(StageTasks, "inspect_upload", accept_upload).start()
-    mock.patch.object(Auditors, "find_unconfirmed", confirm_claims).start()
+    mock.patch.object(Inspection, "inspect_upload", accept_upload).start()
+    mock.patch.object(Auditors, "create_vote", create_vote).start()
+    mock.patch.object(Reduction, "_request_missing_audits", lambda *_: False).start()
 
 
 def select_cases(options: argparse.Namespace) -> list[Case]:

@@ -26,9 +26,11 @@ def flag_microbatch(reports, stage_index, microbatch):
     reports[stage_index].flags[microbatch] = get_worker_id(stage_index, microbatch)
 
 
-def create_round(stage_index, rejected=(), added_workers=None):
-    reports = [ReduceReport([], {}, 0.0, 0.0, []) for _ in range(STAGE_COUNT)]
-    reports[stage_index] = ReduceReport(list(rejected), added_workers or {}, 0.0, 0.0, [])
+def create_round(stage_index, rejected=(), added_workers=None, tainted=()):
+    reports = [ReduceReport([], [], {}, 0.0, 0.0, []) for _ in range(STAGE_COUNT)]
+    reports[stage_index] = ReduceReport(
+        list(rejected), list(tainted), added_workers or {}, 0.0, 0.0, []
+    )
     return reports
 
 
@@ -88,3 +90,11 @@ def test_route_omits_a_worker_whose_redone_upload_was_replaced():
     for uploader_id in (17, 18):
         seal.apply_round(create_round(1, added_workers={0: [10, uploader_id]}))
     assert seal.routes[0][1].workers == (10, 18)
+
+
+def test_flag_after_a_refuted_hand_off_uses_up_no_retry():
+    reports = create_reports()
+    flag_microbatch(reports, 2, 0)
+    seal = AttemptSeal(MICROBATCH_COUNT, reports)
+    seal.apply_round(create_round(1, tainted=[0]))
+    assert seal.dispose_samples([100, 101, 102, 103], {}, (), max_retries=0) == ({100: 0}, ())

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from stagewise.coordinator.strikes import StrikeRecorder
-from stagewise.detection.eviction_policy import WorkerRecord
+from stagewise.detection.worker_record import WorkerRecord
 from stagewise.protocol.records import Evidence, Strikes
 from stagewise.protocol.strikes import PendingStrikes
 

@@ -1,6 +1,6 @@
 """Which results of a run enter the baselines, and how a run replaces an outdated one."""
 
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -12,7 +12,8 @@ from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.model.executor import StageExecutor
-from stagewise.verifier.attempt import baseline_probe, reduction
+from stagewise.verifier.attempt import baseline_probe
+from stagewise.verifier.attempt.reduction import Reduction
 from tests.testing.harness_runs import create_harness
 
 SMALL_STAGES = ("local.workers_per_stage=3", "training.microbatch_count=6")
@@ -107,9 +108,9 @@ def test_forged_checksum_needs_a_quorum_to_widen_the_baseline(monkeypatch):
         harness.add_attacks([attack])
         run_until_baseline_is_outdated(harness, monkeypatch, 1, is_forward=False)
         monkeypatch.setattr(baseline_probe, "widen_spreads", widen := Mock(wraps=widen_spreads))
-        # Every upload passes the checksum, and the first audit of each violation confirms it.
+        # Every upload passes the checksum, and no earlier audit refutes a violation.
         monkeypatch.setattr(UploadChecksum, "evaluate_upload", lambda *_: None)
-        monkeypatch.setattr(reduction, "audit_unused_results", AsyncMock(return_value=True))
+        monkeypatch.setattr(Reduction, "_audit_shares", Mock())
         assert not harness.run_attempt()
         assert widen.call_count == 0
 

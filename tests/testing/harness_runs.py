@@ -10,7 +10,8 @@ from stagewise.testing.harness.matrix import run_forked_cases
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
-from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.audits import draw
+from stagewise.verifier.audits.probes import Probes
 
 SMALL_RUN = (
     *("model.stage_count=3", "model.layer_count=3"),
@@ -53,10 +54,21 @@ def prefer_hostile_auditors(monkeypatch, harness):
     worker_ids = harness.totals.state.get_invitation_workers()
     hostile_ids = {worker_ids[item.name] for item in harness.get_worker_records() if item.attack}
 
-    def weigh_auditors(auditors, links, cost):
+    def weigh_auditors(pool, links, cost):
         return {link: 1.0 if link.worker_id in hostile_ids else 1e-9 for link in links}
 
-    monkeypatch.setattr(Auditors, "_weigh_auditors", weigh_auditors)
+    monkeypatch.setattr(draw, "weigh_auditors", weigh_auditors)
+
+
+def observe_probes(monkeypatch, on_probe):
+    """Call `on_probe` with the link and the attempt number before each probe."""
+    test_worker = Probes._test_worker
+
+    def report_probe(probes, link, probe, attempt):
+        on_probe(link, attempt.id.number)
+        return test_worker(probes, link, probe, attempt)
+
+    monkeypatch.setattr(Probes, "_test_worker", report_probe)
 
 
 def assert_evicted_without_damage(result, attempt_limit=20):

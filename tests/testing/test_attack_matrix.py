@@ -11,7 +11,7 @@ from stagewise.testing.harness.cases import (
     TENSOR_TARGETS,
     create_gross_mixture,
 )
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
+from stagewise.verifier.tasks import StageTasks
 from tests.testing.harness_runs import (
     THIRTY_WORKERS,
     assert_evicted_without_damage,
@@ -19,7 +19,6 @@ from tests.testing.harness_runs import (
 )
 
 MAX_GROSS_ATTEMPTS = 10
-"""Five strikes. In a pipeline this short, a shadow share and its dispute span two attempts."""
 FASTEST_LINKS = "scenario.attacker_links=fastest"
 
 
@@ -104,35 +103,24 @@ def test_p10_eight_colluders_that_confirm_each_other_are_evicted(attack):
     assert len(result.attempts_to_evict) == 8, result
 
 
-def test_p4_forger_is_evicted_although_its_uplink_exceeds_the_shadow_budget(monkeypatch):
-    monkeypatch.setattr("stagewise.verifier.scheduling.capacity.MAX_SHADOW_BUDGET_RATIO", 0)
+def test_p4_forger_is_evicted_although_its_probes_fetch_no_upload():
     attack = "noise,target=weight_gradient,reviewer=honest"
     assert_evicted_without_damage(run_attacks([attack], start_step=0))
 
 
-SLOW_SHARES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="five shares take too long"
-)
+@pytest.mark.parametrize("depth", [1, 4])
+def test_p4_attacker_is_evicted_although_its_uploads_outlast_the_weights(monkeypatch, depth):
+    """The digest of each probe's upload arrives once no worker has its weights."""
+    request_claim = StageTasks.request_upload_claim
 
-
-@pytest.mark.parametrize(
-    ("depth", "suspends"), [(1, True), (4, False), pytest.param(4, True, marks=SLOW_SHARES)]
-)
-def test_p4_suspect_is_evicted_although_its_uploads_outlast_the_weights(
-    monkeypatch, depth, suspends
-):
-    """Each shadow upload arrives once no worker has its weights among the recent ones."""
-    request_upload = ShadowShares._request_upload
-
-    async def request_late_upload(shares, share):
-        encoded, tasks = await request_upload(shares, share), shares._tasks
-        while any(tasks.replica_hash in link.replica_hashes for link in tasks.pool.links.values()):
+    async def request_late_claim(tasks, *arguments):
+        claim = await request_claim(tasks, *arguments)
+        while tasks._is_probe and tasks.pool.list_live_links(tasks.replica_hash):
             await asyncio.sleep(0.01)
-        return encoded
+        return claim
 
-    monkeypatch.setattr(ShadowShares, "_request_upload", request_late_upload)
-    monkeypatch.setattr("stagewise.verifier.scheduling.replica_feed.MAX_RETAINED_COUNT", 0)
-    attack = f"noise,target=weight_gradient,reviewer=honest,count=3,suspends={suspends}"
+    monkeypatch.setattr(StageTasks, "request_upload_claim", request_late_claim)
+    attack = "noise,target=weight_gradient,reviewer=honest,count=3"
     result = run_attacks([attack], f"training.max_steps_in_flight={depth}", start_step=0)
     assert_evicted_without_damage(result)
 

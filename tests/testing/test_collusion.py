@@ -7,7 +7,8 @@ import pytest
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection import membership
 from stagewise.protocol.status import EvictWorker
-from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.testing.attack import parse_attack_spec
+from stagewise.verifier.scheduling.selection import Selector
 from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness
 
@@ -102,9 +103,11 @@ def test_slow_or_unreliable_workers_audit_if_the_others_are_no_quorum(
         harness.add_attacks([f"{COLLUDERS},start_step=8"])
         honest_ids = get_worker_ids(harness, list_honest_workers(harness))
         monkeypatch.setattr(
-            WorkerPool,
+            Selector,
             method_name,
-            lambda _, links: [link for link in links if link.worker_id not in honest_ids] or links,
+            lambda _, links, *counts: (
+                [link for link in links if link.worker_id not in honest_ids] or links
+            ),
         )
         assert_commits(harness, step_count=12)
 
@@ -120,20 +123,21 @@ def test_eviction_of_departed_workers_ends_the_stall():
 
 
 def test_auditor_that_is_evicted_after_the_last_round_confirms_nothing(monkeypatch):
-    reduce_gradients = Stage.reduce_gradients
+    prepare_step = Stage.prepare_step
 
-    async def reduce_and_evict(stage, request):
-        report = await reduce_gradients(stage, request)
+    async def prepare_after_eviction(stage, request, ledger):
         if request.stage_index == 0 and not auditor_ids:
             attempt = stage._get_open_attempt(request.attempt)
-            auditor_ids.update(attempt.count_audits().keys() - attempt.count_contributions().keys())
+            auditor_ids.update(
+                attempt.reduction.audited_counts.keys() - attempt.count_contributions().keys()
+            )
             await asyncio.sleep(1)
-        return report
+        return await prepare_step(stage, request, ledger)
 
     auditor_ids = set()
     with create_harness(*NINE_WORKERS, "training.max_steps_in_flight=1") as harness:
         harness.run_steps(3)
-        monkeypatch.setattr(Stage, "reduce_gradients", reduce_and_evict)
+        monkeypatch.setattr(Stage, "prepare_step", prepare_after_eviction)
         harness.run_until(lambda: auditor_ids)
         harness.call_coordinator(EvictWorker(min(auditor_ids), "a test"))
         assert [harness.run_attempt(), harness.run_attempt()] == [False, True]

@@ -3,10 +3,6 @@
 import math
 import threading
 
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
-
-from stagewise.adversaries.specification import parse_attack_spec
-from stagewise.detection.state import decode_state
 from stagewise.protocol.worker import Tensors
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
@@ -16,7 +12,6 @@ from tests.testing.harness_runs import (
     assert_no_blame_or_stall,
     create_harness,
 )
-from tests.testing.test_omitted_retests import run_until_strike
 from tests.testing.test_probation import TWO_STAGES, find_fastest_worker
 
 current_batch = threading.local()
@@ -92,42 +87,11 @@ def test_p4_attacker_that_declines_one_input_gradient_is_evicted():
     assert_evicted_without_damage(result)
 
 
-def test_correct_shadow_share_with_a_declined_row_gives_no_strike_and_does_not_pass(monkeypatch):
-    run_share, records = ShadowShares.run_share, []
-
-    async def record_result(shares, link):
-        detector = shares._tasks.pool.detector
-        has_failure = detector.get_record(link.worker_id).needs_shadow_share
-        await run_share(shares, link)
-        if has_failure:
-            records.append(detector.get_record(link.worker_id))
-
-    monkeypatch.setattr(ShadowShares, "run_share", record_result)
+def test_p4_worker_that_calls_finite_results_not_finite_is_evicted():
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
-        worker = find_fastest_worker(harness, 0)
-        worker.alter_results(parse_attack_spec(f"{__name__}:DeclinedRow,factor=1.0"))
-        harness.run_steps(22)
-        assert records and all(record.needs_shadow_share for record in records)
-        worker.restore_results()
-        harness.run_until(lambda: not records[-1].needs_shadow_share)
-    assert not any(record.evidence for record in records)
-
-
-def test_p4_shadow_share_with_a_declined_row_does_not_reset_the_consecutive_strikes():
-    with create_harness(*TWO_STAGES) as harness:
-        harness.run_steps(10)
-        worker = find_fastest_worker(harness, 0)
-        worker.alter_results(parse_attack_spec(f"{__name__}:DoubledUploads"))
-        worker_id = run_until_strike(harness, worker)
-        worker.restore_results()
-        worker.alter_results(parse_attack_spec(f"{__name__}:DeclinedRow,factor=1.0"))
-
-        def count_strikes_after(step_count):
-            harness.run_steps(harness.totals.step_count + step_count)
-            state = decode_state(harness.cluster.read_blob(harness.totals.state.detectors[0]))
-            return state.records[worker_id].consecutive_strike_count
-
-        assert count_strikes_after(8) > 0
-        worker.restore_results()
-        assert count_strikes_after(8) == 0
+        attack = parse_attack_spec(f"{__name__}:DeclinedRow,factor=1.0")
+        find_fastest_worker(harness, 0).start_attack(attack, {})
+        result = run_case(harness, Case("", (), 24))
+    assert_no_blame_or_stall(result)
+    assert_evicted_without_damage(result)

@@ -38,8 +38,7 @@ def test_forgery_in_the_null_space_is_rejected_without_routine_audits():
     assert not count_committed_corruption(attack, "verification.audit_fraction=0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Honest devices differ by as much.")
-def test_error_below_the_tolerance_is_rejected():
+def test_error_of_the_size_of_float32_rounding_is_rejected():
     assert not count_committed_corruption("drift,size=0.00002,count=3")
 
 

@@ -4,14 +4,13 @@ from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.model.executor import StageExecutor
-from stagewise.verifier.attempt import share_audit
-from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict
+from stagewise.verifier.attempt.share_check import ShareCheck, Verdict
 from stagewise.worker.attempt import WorkerAttempt
 from tests.testing.harness_runs import create_harness
 
 
 def test_upload_with_a_dropped_microbatch_is_refuted_without_routine_audits(monkeypatch):
-    compute_upload, decide_verdict = WorkerAttempt.compute_upload, ShareAudit.decide_verdict
+    compute_upload, verify_upload = WorkerAttempt.compute_upload, ShareCheck.verify_upload
     compute_gradient, stale_seeds, verdicts = StageExecutor.compute_weight_gradient, [], []
 
     def drop_first_microbatch(inspector, cohort, is_forward):
@@ -23,23 +22,22 @@ def test_upload_with_a_dropped_microbatch_is_refuted_without_routine_audits(monk
         is_excluded = 0 in executor._saved_keys and 0 not in request.microbatches
         with monkeypatch.context() as patch:
             if executor.layout.is_last and is_excluded and not stale_seeds:
-                stale_seeds.append(request.seed)
+                stale_seeds.append(request.upload_format.seed)
                 gradient = compute_gradient(executor, [0, *request.microbatches])
                 patch.setattr(StageExecutor, "compute_weight_gradient", lambda *_: gradient)
             return compute_upload(attempt, request)
 
     async def record_verdict(audit):
-        verdict = await decide_verdict(audit)
-        if audit.encoded.seed in stale_seeds:
+        verdict = await verify_upload(audit)
+        if audit.upload.upload_format.seed in stale_seeds:
             verdicts.append(verdict)
         return verdict
 
     monkeypatch.setattr(Inspector, "find_flags", drop_first_microbatch)
     monkeypatch.setattr(WorkerAttempt, "compute_upload", keep_first_microbatch)
-    monkeypatch.setattr(ShareAudit, "decide_verdict", record_verdict)
-    # The codec's noise can hide one microbatch from both statistics.
+    monkeypatch.setattr(ShareCheck, "verify_upload", record_verdict)
+    # The codec's noise can hide one microbatch from the checksum.
     monkeypatch.setattr(UploadChecksum, "evaluate_upload", lambda *_: None)
-    monkeypatch.setattr(share_audit, "count_norm_auditors", lambda *_: 0)
     with create_harness("verification.audit_fraction=0") as harness:
         harness.run_steps(3)
     assert verdicts == [Verdict.REDO_UPLOAD]

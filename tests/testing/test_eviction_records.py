@@ -2,15 +2,15 @@
 
 import asyncio
 
-import msgspec
 import pytest
 
 from stagewise.coordinator.registry import WorkerRegistry
-from stagewise.detection.eviction_policy import WorkerRecord
+from stagewise.detection.worker_record import decode_record
+from stagewise.detection.worker_states import MIN_STRIKE_INTERVAL_ATTEMPTS, Origin
 from stagewise.protocol.records import AttemptId, Eviction, WorkerMove
 from stagewise.protocol.status import EvictWorker, SetPaused
+from stagewise.protocol.trusted import Direction
 from stagewise.storage.ledger import Ledger
-from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness
 
@@ -39,23 +39,25 @@ def run_for_seconds(harness, seconds):
 
 
 def add_independent_strike(pool, worker_id):
-    number = pool.detector.get_record(worker_id).last_strike_attempt + 1
-    pool.add_strike(worker_id, AttemptId(1, number, number), "audit", "a test")
+    count = len(pool.detector.get_record(worker_id).strike_attempts)
+    number = count * MIN_STRIKE_INTERVAL_ATTEMPTS
+    pool.strikes.add_strike(
+        worker_id, Origin(AttemptId(1, number, number), count), "audit", "a test"
+    )
 
 
-def delay_last_round(monkeypatch, on_round, min_step=0):
-    """Call `on_round` with the attempt once stage 0 has its sum, and then delay the report."""
-    reduce_gradients = Stage.reduce_gradients
+def delay_commit(monkeypatch, on_delay, min_step=0):
+    """Call `on_delay` with an attempt of stage 0 after its last round, and delay its commit."""
+    prepare_step = Stage.prepare_step
 
-    async def reduce_and_wait(stage, request):
-        report = await reduce_gradients(stage, request)
-        if request.stage_index == 0 and report.squared_norm and request.attempt.step >= min_step:
-            monkeypatch.setattr(Stage, "reduce_gradients", reduce_gradients)
-            on_round(stage._get_open_attempt(request.attempt))
+    async def wait_and_prepare(stage, request, ledger):
+        if request.stage_index == 0 and request.attempt.step >= min_step:
+            monkeypatch.setattr(Stage, "prepare_step", prepare_step)
+            on_delay(stage._get_open_attempt(request.attempt))
             await asyncio.sleep(1)
-        return report
+        return await prepare_step(stage, request, ledger)
 
-    monkeypatch.setattr(Stage, "reduce_gradients", reduce_and_wait)
+    monkeypatch.setattr(Stage, "prepare_step", wait_and_prepare)
 
 
 def test_concurrent_attempts_record_an_eviction_once(monkeypatch):
@@ -100,31 +102,22 @@ def test_strike_of_a_worker_that_has_just_moved_reaches_its_new_stage(monkeypatc
         harness.run_until(lambda: add_independent_strike(pools[0], worker_id) is None)
         run_for_seconds(harness, 1)
         encoded = harness.totals.state.worker_records[worker_id]
-        assert msgspec.msgpack.decode(encoded, type=WorkerRecord).evidence.detail == "a test"
-        assert pools[1].detector.is_suspect(worker_id)
+        assert decode_record(encoded).evidence.detail == "a test"
+        assert pools[1].detector.count_strikes(worker_id) == 1
 
 
 def test_held_out_loss_of_an_evicted_auditor_is_measured_again(monkeypatch):
-    auditor_ids, attempts, find_unconfirmed = [], [], Auditors.find_unconfirmed
-
-    async def record_auditors(auditors, case, auditor_count):
-        unconfirmed = await find_unconfirmed(auditors, case, auditor_count)
-        if case.request.operands.output_gradients is None and auditors._tasks.codecs.layout.is_last:
-            auditor_ids.extend(case.reviews)
-        return unconfirmed
-
-    monkeypatch.setattr(Auditors, "find_unconfirmed", record_auditors)
+    attempts = []
     overrides = ["training.max_steps_in_flight=1", "training.min_admitted_fraction=0.1"]
     overrides += ["training.validation_interval_steps=3", "training.validation_sample_count=1"]
     with create_harness(*SMALL_STAGES, "local.emulate_links=false", *overrides) as harness:
-        delay_last_round(monkeypatch, attempts.append, min_step=3)
+        delay_commit(monkeypatch, attempts.append, min_step=3)
         harness.run_steps(3)
-        harness.run_until(lambda: attempts and auditor_ids)
-        run_for_seconds(harness, 0.3)
-        monkeypatch.setattr(
-            "stagewise.verifier.attempt.held_out.HeldOutAudit.repeat_audits", skip_audits
+        harness.run_until(lambda: attempts)
+        [work] = attempts[0].flow.held_out
+        harness.call_coordinator(
+            EvictWorker(min(work.results[Direction.FORWARD].reviews), "a test")
         )
-        harness.call_coordinator(EvictWorker(auditor_ids[0], "a test"))
         harness.run_until(lambda: harness.totals.attempt_count > 3)
         assert harness.totals.state.validations == []
         # The eviction refuses the attempt if the auditor also had admitted work.
@@ -133,8 +126,16 @@ def test_held_out_loss_of_an_evicted_auditor_is_measured_again(monkeypatch):
     assert [item.step_count for item in harness.totals.state.validations] == [expected_step_count]
 
 
-async def skip_audits(*arguments):
-    """Replaces `repeat_audits`, as if the eviction had come after the last round."""
+def test_automatic_eviction_after_the_last_round_refuses_no_attempt(monkeypatch, pools):
+    def evict_auditor(attempt):
+        for _ in range(3):
+            add_independent_strike(pools[0], min(attempt.reduction.audited_counts))
+
+    with create_harness(*SMALL_STAGES) as harness:
+        delay_commit(monkeypatch, evict_auditor, min_step=3)
+        harness.run_steps(10)
+    assert len(harness.totals.state.evictions) == 1
+    assert harness.totals.attempt_count == harness.totals.step_count
 
 
 def test_evicted_suspect_completes_no_quorum(monkeypatch, pools):
@@ -146,8 +147,8 @@ def test_evicted_suspect_completes_no_quorum(monkeypatch, pools):
         suspect_id, attempts = min(pools[0].links), []
         harness.run_until(lambda: add_independent_strike(pools[0], suspect_id) is None)
         harness.run_steps(5)
-        delay_last_round(monkeypatch, attempts.append)
+        delay_commit(monkeypatch, attempts.append)
         harness.run_until(lambda: attempts)
-        assert suspect_id not in attempts[0].count_contributions()
+        assert suspect_id in attempts[0].reduction.audited_counts
         harness.call_coordinator(EvictWorker(suspect_id, "a test"))
         assert not harness.run_attempt()

@@ -1,17 +1,13 @@
-"""P7: no worker is blamed for a result whose operands have not passed their own audits."""
-
-from unittest import mock
+"""P7: no worker is blamed for its result on another's corrupt operands."""
 
 import pytest
 
 from stagewise.detection.detector import StageDetector
 from stagewise.detection.hand_offs.known_answers import TOKEN_MAGNITUDE
+from stagewise.detection.worker_states import Origin, Outcome
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.trusted import Direction
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
-from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.stage import Stage
-from stagewise.worker.attempt import WorkerAttempt
 from tests.testing.harness_runs import create_harness, prefer_hostile_auditors
 
 SIX_WORKERS = ("local.workers_per_stage=6", "training.microbatch_count=16")
@@ -39,19 +35,14 @@ def find_marked_rows(tensor):
 @pytest.fixture
 def penalized_stages(monkeypatch):
     """The stage index of each strike and failure."""
-    stage_indices = []
+    stage_indices, apply_event = [], StageDetector.apply_event
 
-    def observe_method(name):
-        method = getattr(StageDetector, name)
-
-        def record_call(detector, *arguments):
+    def record_event(detector, worker_id, event):
+        if event is not Outcome.PASS:
             stage_indices.append(detector._layout.stage_index)
-            return method(detector, *arguments)
+        return apply_event(detector, worker_id, event)
 
-        monkeypatch.setattr(StageDetector, name, record_call)
-
-    observe_method("add_strike")
-    observe_method("add_failure")
+    monkeypatch.setattr(StageDetector, "apply_event", record_event)
     return stage_indices
 
 
@@ -63,41 +54,14 @@ def without_statistics(monkeypatch):
     )
 
 
-def make_marked_operands_irreproducible(monkeypatch, stage_index, direction):
-    """On a marked operand, honest workers of the stage differ from their auditors by 5%."""
-    name = "run_forward" if direction is Direction.FORWARD else "run_backward"
-    run_tasks = getattr(WorkerAttempt, name)
-
-    def run_with_error(attempt, tasks):
-        run_pass = getattr(attempt.executor, name)
-
-        def run_perturbed_pass(keys, operands, *arguments):
-            if attempt.executor.layout.stage_index == stage_index:
-                operands = operands.clone()
-                operands[find_marked_rows(operands), :, ::2] *= 1.05
-            return run_pass(keys, operands, *arguments)
-
-        with mock.patch.object(attempt.executor, name, run_perturbed_pass):
-            return run_tasks(attempt, tasks)
-
-    monkeypatch.setattr(WorkerAttempt, name, run_with_error)
-
-
 @pytest.mark.usefixtures("without_statistics")
 @pytest.mark.parametrize(
-    ("direction", "attacker_stage", "victim_stage", "audit_fraction"),
-    [
-        (Direction.BACKWARD, 2, 1, 1),
-        (Direction.BACKWARD, 2, 0, 1),
-        (Direction.BACKWARD, 2, 0, 0),
-        (Direction.FORWARD, 0, 2, 1),
-    ],
+    ("target", "attacker_stage", "audit_fraction"),
+    [("input_gradient", 2, 1), ("input_gradient", 2, 0), ("activation", 0, 1)],
 )
 def test_only_the_first_wrong_result_of_a_path_is_penalized(
-    monkeypatch, penalized_stages, direction, attacker_stage, victim_stage, audit_fraction
+    penalized_stages, target, attacker_stage, audit_fraction
 ):
-    make_marked_operands_irreproducible(monkeypatch, victim_stage, direction)
-    target = "activation" if direction is Direction.FORWARD else "input_gradient"
     with create_harness(*SIX_WORKERS, f"verification.audit_fraction={audit_fraction}") as harness:
         harness.add_attacks([f"{__name__}:MarkedTensors,stage={attacker_stage},target={target}"])
         harness.run_steps(12, max_refusal_count=3)
@@ -108,38 +72,24 @@ def test_only_the_first_wrong_result_of_a_path_is_penalized(
 
 
 @pytest.mark.usefixtures("without_statistics")
-def test_refuted_microbatches_enter_no_shadow_share_and_no_baseline(monkeypatch):
+def test_refuted_microbatches_enter_no_baseline(monkeypatch):
     """The first attempts of a verifier are refused, because the attackers have most of the work."""
-    marked_counts = {"shadow share": [], "baseline": []}
-    draw_share, update_detector = ShadowShares._draw_share, Stage._update_detector
-
-    def record_operands(name, codecs, work_items):
-        if codecs.layout.is_first and work_items:
-            gradients = codecs.hand_off.decode([work.output_gradient for work in work_items])
-            marked_counts[name].append(int(find_marked_rows(gradients).sum()))
-
-    def record_share(shares, link):
-        share = draw_share(shares, link)
-        if Direction.BACKWARD in share[0].confirmed_operands:
-            record_operands("shadow share", shares._tasks.codecs, share)
-        return share
+    marked_counts, update_detector = [], Stage._update_detector
 
     def record_baseline(stage, attempt, clean):
-        work_items = [attempt.shares.work_items[index] for index in clean]
-        record_operands("baseline", stage._codecs, work_items)
+        if stage._layout.is_first and clean:
+            payloads = [attempt.shares.work_items[index].output_gradient for index in clean]
+            gradients = stage._codecs.hand_off.decode(payloads)
+            marked_counts.append(int(find_marked_rows(gradients).sum()))
         return update_detector(stage, attempt, clean)
 
-    monkeypatch.setattr(ShadowShares, "_draw_share", record_share)
     monkeypatch.setattr(Stage, "_update_detector", record_baseline)
     with create_harness(*SIX_WORKERS, "training.min_admitted_fraction=0.95") as harness:
         marker = f"{__name__}:MarkedTensors,stage=1,target=input_gradient"
         harness.add_attacks([marker, "non_finite,stage=2,target=input_gradient"])
         harness.run_steps(4)
     assert harness.totals.attempt_count > harness.totals.step_count == 4
-    assert {name: set(counts) for name, counts in marked_counts.items()} == {
-        "shadow share": {0},
-        "baseline": {0},
-    }
+    assert set(marked_counts) == {0}
 
 
 class ConfirmedMarkers(MarkedTensors):
@@ -147,61 +97,31 @@ class ConfirmedMarkers(MarkedTensors):
 
 
 @pytest.mark.usefixtures("without_statistics")
-@pytest.mark.parametrize("is_committed", [False, True])
+@pytest.mark.parametrize(("worker_count", "is_committed"), [(15, False), (21, True)])
 def test_operand_that_only_colluders_confirm_penalizes_no_other_stage(
-    monkeypatch, penalized_stages, is_committed
+    monkeypatch, penalized_stages, worker_count, is_committed
 ):
-    """A committed operand could do so in shadow shares."""
-    source_counts, set_sources = [], Stage._set_shadow_sources
-
-    def record_sources(stage, sources):
-        if sources and sources.has_whole_paths and stage._layout.is_first:
-            payloads = [work.output_gradient for work in sources.work_items]
-            source_counts.append(
-                int(find_marked_rows(stage._codecs.hand_off.decode(payloads)).sum())
-            )
-        set_sources(stage, sources)
-
-    monkeypatch.setattr(Stage, "_set_shadow_sources", record_sources)
-    monkeypatch.setattr(StageTasks, "_evaluate_checksum", lambda *arguments: None)
-    monkeypatch.setattr("stagewise.detection.audits.sampling.MAX_NORM_AUDITOR_COUNT", 0)
-    if not is_committed:
-        make_marked_operands_irreproducible(monkeypatch, 0, Direction.BACKWARD)
-    overrides = ("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=15")
-    with create_harness(*overrides, "training.microbatch_count=16") as harness:
+    monkeypatch.setattr(Inspection, "_evaluate_checksum", lambda *arguments: None)
+    overrides = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16")
+    with create_harness(*overrides, f"local.workers_per_stage={worker_count}") as harness:
         harness.run_steps(2)
-        harness.add_attacks([f"{__name__}:ConfirmedMarkers,stage=1,target=input_gradient,count=5"])
+        keys = f"stage=1,target=input_gradient,count={worker_count // 3}"
+        harness.add_attacks([f"{__name__}:ConfirmedMarkers,{keys}"])
         prefer_hostile_auditors(monkeypatch, harness)
         harness.run_steps(4)
         assert 0 not in penalized_stages
         assert is_committed or 1 in penalized_stages
-    assert set(source_counts) == {0}
 
 
-@pytest.mark.usefixtures("without_statistics")
-def test_upload_on_refuted_operands_does_not_raise_the_usual_gradient_norm(monkeypatch):
-    log_norms, end_attempt = [], StageDetector.end_attempt
-
-    def record_norms(detector, *arguments):
-        if detector._layout.is_first:
-            log_norms.extend(arguments[-1])
-        end_attempt(detector, *arguments)
-
-    monkeypatch.setattr(StageDetector, "end_attempt", record_norms)
-    with create_harness(*SIX_WORKERS, "training.min_admitted_fraction=1") as harness:
-        harness.add_attacks(["scale,factor=1000,stage=2,target=input_gradient,reviewer=honest"])
-        harness.run_steps(2)
-    assert harness.totals.attempt_count > harness.totals.step_count
-    assert max(log_norms) - min(log_norms) < 3
-
-
-def test_stage_whose_workers_are_all_suspects_commits(monkeypatch):
+def test_stage_whose_workers_all_have_a_strike_commits(monkeypatch):
     run_flow = Stage.run_flow
 
     def strike_all_workers(stage, plan, *arguments):
         if (plan.stage_index, plan.attempt.number) == (0, 2):
             for worker_id in list(stage.workers.pool.links):
-                stage.workers.pool.add_strike(worker_id, AttemptId(1, 1, 1), "audit", "a test")
+                stage.workers.pool.strikes.add_strike(
+                    worker_id, Origin(AttemptId(1, 1, 1), 0), "audit", "a test"
+                )
         return run_flow(stage, plan, *arguments)
 
     monkeypatch.setattr(Stage, "run_flow", strike_all_workers)

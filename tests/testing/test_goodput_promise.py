@@ -4,7 +4,7 @@ import functools
 
 import pytest
 
-from stagewise.protocol.worker import Audit, ChallengeUpload, Upload
+from stagewise.protocol.worker import Audit, Upload
 from stagewise.testing.harness.cases import GOODPUT_ATTACKS
 from stagewise.transport.link import LinkProfile
 from tests.verifier.test_scheduling import create_harness, measure_commit_intervals
@@ -84,15 +84,15 @@ def test_hostile_tenth_that_delays_its_audits_takes_at_most_a_fifth_of_the_goodp
 
 def delay_uploads(harness, worker, seconds):
     def delay_reply(request):
-        if isinstance(request, Upload | ChallengeUpload):
+        if isinstance(request, Upload):
             harness.cluster._network.delay_uplink(worker.record.name, seconds)
 
     worker.link.on_request = delay_reply
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the delay is within the allowance")
-def test_hostile_tenth_that_delays_its_uploads_takes_at_most_a_fifth_of_the_goodput():
-    """All links are equal, and one of each stage's ten workers delays uploads and challenges."""
+@pytest.mark.parametrize("delay_seconds", [0.24, 0.48])
+def test_hostile_tenth_that_delays_its_uploads_takes_at_most_a_fifth_of_the_goodput(delay_seconds):
+    """All links are equal, and one of each stage's ten workers delays its uploads."""
     overrides = ("training.microbatch_count=30", "training.max_steps_in_flight=1")
     with create_harness(10, *overrides) as harness:
         for stage_index in range(2):
@@ -101,6 +101,6 @@ def test_hostile_tenth_that_delays_its_uploads_takes_at_most_a_fifth_of_the_good
         harness.run_steps(6)
         clean_seconds = sum(measure_commit_intervals(harness, lambda count: count == 6)) / 6
         for stage_index in range(2):
-            delay_uploads(harness, harness.cluster.list_workers(stage_index)[0], 0.24)
+            delay_uploads(harness, harness.cluster.list_workers(stage_index)[0], delay_seconds)
         seconds = sum(measure_commit_intervals(harness, lambda count: count == 40)) / 40
     assert clean_seconds / seconds >= MIN_GOODPUT_FRACTION

@@ -5,27 +5,41 @@ from unittest import mock
 
 import pytest
 
-from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.reduction import Reduction
-from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.audits.auditors import Auditors
 from tests.testing.harness_runs import create_harness, prefer_hostile_auditors
 
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16")
 
 
 @pytest.mark.parametrize(
-    ("worker_count", "expected_count"), [(2, 1), (5, 1), (6, 2), (9, 3), (15, 5), (18, 4)]
+    ("worker_count", "setting", "expected_count"),
+    [
+        (2, 4, 1),
+        (5, 4, 1),
+        (6, 4, 2),
+        (9, 4, 3),
+        (15, 4, 5),
+        (18, 4, 4),
+        (18, 2, 2),
+        (18, "quorum", 6),
+    ],
 )
-def test_committed_claim_has_four_auditors_or_a_quorum(monkeypatch, worker_count, expected_count):
+def test_committed_claim_has_its_auditors_or_a_quorum(
+    monkeypatch, worker_count, setting, expected_count
+):
     review_counts, compute_sums = [], Reduction._compute_sums
 
     def count_reviews(reduction):
-        cases = (case for audit in reduction.accepted for case in audit.list_cases())
-        review_counts.extend(len(case.reviews) for case in cases)
+        for upload in (check.upload for check in reduction.uploads.list_accepted()):
+            results = (result for work in upload.share for result in work.results.values())
+            review_counts.extend(len(claim.reviews) for claim in (upload, *results))
         return compute_sums(reduction)
 
     monkeypatch.setattr(Reduction, "_compute_sums", count_reviews)
-    with create_harness(*TWO_STAGES, f"local.workers_per_stage={worker_count}") as harness:
+    overrides = f"local.workers_per_stage={worker_count}", f"verification.auditor_count={setting}"
+    with create_harness(*TWO_STAGES, *overrides) as harness:
         harness.run_steps(4, max_refusal_count=1)
     assert (harness.totals.step_count, min(review_counts)) == (4, expected_count)
 
@@ -38,14 +52,14 @@ def test_exactly_a_quorum_of_live_workers_refuses_no_attempt():
 
 
 def test_false_review_removes_no_microbatch_if_a_step_needs_more_than_a_quorum(monkeypatch):
-    outcome_counts, settle_dispute = collections.Counter(), Auditors._settle_dispute
+    outcome_counts, conclude_vote = collections.Counter(), Auditors.conclude_vote
 
-    async def count_outcome(*arguments):
-        unconfirmed = await settle_dispute(*arguments)
-        outcome_counts["unconfirmed" if unconfirmed else "confirmed"] += 1
-        return unconfirmed
+    def count_outcome(auditors, claim, name, vote):
+        conclude_vote(auditors, claim, name, vote)
+        if vote.is_disputed and claim.digest:
+            outcome_counts["confirmed" if claim.is_confirmed else "unconfirmed"] += 1
 
-    monkeypatch.setattr(Auditors, "_settle_dispute", count_outcome)
+    monkeypatch.setattr(Auditors, "conclude_vote", count_outcome)
     overrides = ("local.workers_per_stage=10", "verification.min_live_workers=7")
     with create_harness(*TWO_STAGES, *overrides) as harness:
         harness.add_attacks(["false_reviewer,stage=0"])
@@ -131,13 +145,13 @@ def test_noisy_reviews_excuse_no_upload_that_the_checksum_doubts(monkeypatch):
 
 @pytest.mark.parametrize(("codec", "stage_index"), [("auto", 0), ("float32", 1)])
 def test_upload_that_no_review_repeats_does_not_skip_its_checksum(monkeypatch, codec, stage_index):
-    inspect_upload = StageTasks.inspect_upload
+    inspect_upload = Inspection.inspect_upload
 
-    async def inspect_after_an_honest_upload(tasks, *arguments):
-        tasks._has_confirmed_upload = True
-        return await inspect_upload(tasks, *arguments)
+    async def inspect_after_an_honest_upload(inspection, *arguments):
+        inspection._has_passed_upload = True
+        return await inspect_upload(inspection, *arguments)
 
-    monkeypatch.setattr(StageTasks, "inspect_upload", inspect_after_an_honest_upload)
+    monkeypatch.setattr(Inspection, "inspect_upload", inspect_after_an_honest_upload)
     overrides = ("local.workers_per_stage=3", f"compression.weight_gradient={codec}")
     attack = f"noise,target=weight_gradient,stage={stage_index},count=3,start_step=2"
     with create_harness(*TWO_STAGES, *overrides) as harness:
@@ -146,23 +160,22 @@ def test_upload_that_no_review_repeats_does_not_skip_its_checksum(monkeypatch, c
         assert harness.totals.step_count == 2
 
 
-def test_step_gets_another_auditor_after_a_refusal_for_wrong_results(monkeypatch):
+@pytest.mark.parametrize("audit_fraction", [0, 1])
+def test_all_claims_of_a_worker_with_a_strike_need_a_quorum(monkeypatch, audit_fraction):
     review_counts, compute_sums = collections.defaultdict(set), Reduction._compute_sums
 
     def count_reviews(reduction):
-        cases = (case for audit in reduction.accepted for case in audit.list_cases())
-        stage_index = reduction._tasks.codecs.layout.stage_index
-        review_counts[stage_index].update(len(case.reviews) for case in cases)
+        for upload in (check.upload for check in reduction.uploads.list_accepted()):
+            has_strike = reduction._tasks.pool.detector.count_strikes(upload.worker_id) > 0
+            review_counts[has_strike].add(len(upload.reviews))
         return compute_sums(reduction)
 
-    overrides = ("training.min_admitted_fraction=1", "training.max_steps_in_flight=1")
-    with create_harness(*TWO_STAGES, "local.workers_per_stage=5", *overrides) as harness:
-        harness.add_attacks(["zeros,stage=0,start_step=3,reviewer=honest"])
-        harness.run_steps(3)
-        monkeypatch.setattr(Reduction, "_compute_sums", count_reviews)
-        harness.run_steps(4)
-    assert harness.totals.attempt_count > 4
-    assert (min(review_counts[0]), min(review_counts[1])) == (2, 1)
+    monkeypatch.setattr(Reduction, "_compute_sums", count_reviews)
+    overrides = ("local.workers_per_stage=21", f"verification.audit_fraction={audit_fraction}")
+    with create_harness(*TWO_STAGES, *overrides, "training.overlap_ramp_steps=0") as harness:
+        harness.add_attacks(["zeros,stage=0,period=100,reviewer=honest,count=3"])
+        harness.run_steps(10)
+    assert (min(review_counts[True]), min(review_counts[False])) == (7, 4 * audit_fraction)
 
 
 def test_noisy_reviews_excuse_no_upload_if_every_upload_is_only_an_outlier(monkeypatch):
@@ -182,14 +195,14 @@ def test_false_reviewers_cannot_keep_an_honest_quorum_from_clearing_its_violatio
         worker_ids = harness.totals.state.get_invitation_workers()
         records = [worker.record for worker in harness.cluster.list_workers(0)]
         pending_ids = [worker_ids[item.name] for item in records if not item.attack][:4]
-        flag_results = StageTasks.flag_results
+        flag_results = Inspection.flag_results
 
-        def add_violations(tasks, *arguments):
-            while pending_ids and tasks.codecs.layout.is_first:
-                tasks.pool.detector.add_violation(pending_ids.pop())
-            flag_results(tasks, *arguments)
+        def add_violations(inspection, *arguments):
+            while pending_ids and inspection._codecs.layout.is_first:
+                inspection.record_violations(pending_ids.pop(), [mock.Mock()], 1)
+            flag_results(inspection, *arguments)
 
-        with mock.patch.object(StageTasks, "flag_results", add_violations):
+        with mock.patch.object(Inspection, "flag_results", add_violations):
             harness.run_steps(25, max_refusal_count=5)
         assert harness.totals.step_count == harness.totals.attempt_count == 25
         assert not any(record.false_strike for record in harness.get_worker_records())

@@ -7,6 +7,7 @@ from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.hand_offs.known_answers import TOKEN_MAGNITUDE
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
+from stagewise.verifier.tasks import StageTasks
 from tests.testing.harness_runs import (
     assert_evicted_without_damage,
     assert_no_blame_or_stall,

@@ -11,6 +11,7 @@ from stagewise.protocol.status import EvictWorker
 from stagewise.verifier.attempt.known_answers import KNOWN_MICROBATCH
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.stage import Stage
+from stagewise.verifier.tasks import StageTasks
 from tests.testing.harness_runs import create_harness
 from tests.testing.test_probation import find_fastest_worker
 
@@ -19,9 +20,9 @@ LAST_STAGE_INDEX = 2
 
 @pytest.mark.parametrize("is_contributor", [True, False])
 def test_p3_no_commit_relies_on_the_known_losses_of_an_evicted_worker(monkeypatch, is_contributor):
-    """The eviction follows the stage's first round. The other answers are withheld."""
-    request_forward, reduce_gradients = StageTasks.request_forward, Stage.reduce_gradients
-    contributor_ids, answering_ids, reports = set(), [], []
+    """The eviction follows the stage's last round. The other answers are withheld."""
+    request_forward, prepare_step = StageTasks.request_forward, Stage.prepare_step
+    contributor_ids, answering_ids, requests = set(), [], []
 
     async def record_answer(tasks, work_items):
         worker_id = work_items[0].link.worker_id
@@ -33,12 +34,11 @@ def test_p3_no_commit_relies_on_the_known_losses_of_an_evicted_worker(monkeypatc
             answering_ids.append(worker_id)
         return await request_forward(tasks, work_items)
 
-    async def delay_report(stage, request):
-        report = await reduce_gradients(stage, request)
-        if request.stage_index == LAST_STAGE_INDEX and answering_ids and not reports:
-            reports.append(report)
+    async def delay_commit(stage, request, ledger):
+        if request.stage_index == LAST_STAGE_INDEX and answering_ids and not requests:
+            requests.append(request)
             await asyncio.sleep(1)
-        return report
+        return await prepare_step(stage, request, ledger)
 
     def exclude_auditor(pool, links):
         return [link for link in links if link.worker_id != idle_id]
@@ -51,11 +51,11 @@ def test_p3_no_commit_relies_on_the_known_losses_of_an_evicted_worker(monkeypatc
         monkeypatch.setattr(WorkerPool, "select_prompt_links", exclude_auditor)
         harness.run_steps(5)
         monkeypatch.setattr(StageTasks, "request_forward", record_answer)
-        monkeypatch.setattr(Stage, "reduce_gradients", delay_report)
+        monkeypatch.setattr(Stage, "prepare_step", delay_commit)
         eligible_ids = harness.totals.state.eligible_worker_ids[LAST_STAGE_INDEX]
         if not is_contributor:
             contributor_ids.update(set(eligible_ids) - {idle_id})
-        harness.run_until(lambda: reports)
+        harness.run_until(lambda: requests)
         harness.call_coordinator(EvictWorker(answering_ids[0], "a test"))
         assert not harness.run_attempt()
 
@@ -73,13 +73,11 @@ class FaultInOneTask:
         return losses
 
 
-def test_p9_one_wrong_answer_gives_no_strike(monkeypatch):
-    strikes = []
-    monkeypatch.setattr(WorkerPool, "add_strike", lambda *arguments: strikes.append(arguments))
+def test_p9_one_wrong_answer_gives_one_strike_and_refuses_no_step():
     with create_harness("local.workers_per_stage=3", "training.microbatch_count=16") as harness:
         harness.run_steps(2)
         worker = find_fastest_worker(harness, LAST_STAGE_INDEX)
         worker.start_attack(parse_attack_spec(f"{__name__}:FaultInOneTask"), {})
         harness.run_until(lambda: worker.record.first_attack_attempt)
         harness.run_steps(harness.totals.step_count + 6)
-    assert not strikes
+    assert (harness.totals.strike_counts, harness.totals.refusal_causes) == ({1: 1}, {})

@@ -1,29 +1,29 @@
-"""Attackers that avoid consecutive strikes, or that protect themselves like the honest program."""
+"""Attackers that recognize, delay or pass their probes."""
 
-import asyncio
+import statistics
 from collections import Counter
 
 import pytest
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
 
-from stagewise.adversaries.base import WithheldResultError
-from stagewise.adversaries.specification import parse_attack_spec
-from stagewise.detection.hand_offs.observation import Flag
-from stagewise.protocol.trusted import Direction
+from stagewise.detection.worker_states import Outcome
+from stagewise.testing.adversaries.base import WithheldResultError
+from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case, create_gross_mixture
 from stagewise.testing.harness.matrix import run_case
-from stagewise.verifier.scheduling import replica_feed
+from stagewise.verifier.audits.probes import Probes
 from tests.testing.harness_runs import (
     assert_evicted_without_damage,
     assert_no_blame_or_stall,
     create_harness,
+    observe_probes,
     run_attacks,
 )
 
 NO_RAMP = "training.overlap_ramp_steps=0"
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16", NO_RAMP)
 
-shadow_attempt_numbers = set()
+probe_attempt_numbers = set()
 
 
 class SingleTarget:
@@ -31,8 +31,8 @@ class SingleTarget:
 
     reviewer = "honest"
 
-    def __init__(self, tensor="activation", suspends=True):
-        self.tensor, self.suspends = tensor, suspends
+    def __init__(self, tensor="activation"):
+        self.tensor = tensor
 
     def corrupt_activation(self, output, context):
         return self.transform_tensor(output, context) if self.tensor == "activation" else output
@@ -44,41 +44,41 @@ class SingleTarget:
 
 
 class AdmittedZeros(SingleTarget):
-    """Knows which of its shares are shadow shares, and sends zeros in all others."""
+    """Knows which of its shares are probes, and sends zeros in all others."""
 
     def transform_tensor(self, tensor, context):
-        return tensor if context.attempt_number in shadow_attempt_numbers else tensor.zero_()
+        return tensor if context.attempt_number in probe_attempt_numbers else tensor.zero_()
 
 
 class ZerosAndTaskError(AdmittedZeros):
-    """Fails the admitted task that follows its first shadow share."""
+    """Fails the admitted task that follows its first probe."""
 
     has_failed = False
 
     def transform_tensor(self, tensor, context):
         number = context.attempt_number
-        if not self.has_failed and number > max(shadow_attempt_numbers, default=number):
+        if not self.has_failed and number > max(probe_attempt_numbers, default=number):
             self.has_failed = True
             raise WithheldResultError("a task error")
         return super().transform_tensor(tensor, context)
 
 
 class ZerosAndRepeatedTaskErrors(AdmittedZeros):
-    """Fails its first admitted task after every shadow share."""
+    """Fails its first admitted task after every probe."""
 
     def transform_tensor(self, tensor, context):
-        if context.attempt_number > max(shadow_attempt_numbers, default=context.attempt_number):
-            shadow_attempt_numbers.clear()
+        if context.attempt_number > max(probe_attempt_numbers, default=context.attempt_number):
+            probe_attempt_numbers.clear()
             raise WithheldResultError("a task error")
         return super().transform_tensor(tensor, context)
 
 
 class DelayedZeros(SingleTarget):
-    """Sends zeros, and in a shadow share only after several attempts."""
+    """Sends zeros, and in a probe only after several attempts."""
 
     def transform_tensor(self, tensor, context):
-        if context.attempt_number in shadow_attempt_numbers:
-            shadow_attempt_numbers.remove(context.attempt_number)
+        if context.attempt_number in probe_attempt_numbers:
+            probe_attempt_numbers.remove(context.attempt_number)
             context.sleep(2.0)
         return tensor.zero_()
 
@@ -112,18 +112,18 @@ class PartialZeros(SingleTarget):
         return tensor
 
 
-class OneCorrectRetest(SingleTarget):
-    """Sends zeros, except in shadow share number `share_count`, which is late and correct."""
+class OneCorrectProbe(SingleTarget):
+    """Sends zeros, except in probe number `probe_count`, which is late and correct."""
 
-    def __init__(self, share_count):
+    def __init__(self, probe_count):
         super().__init__()
-        self.share_count, self.retest_number = share_count, None
+        self.probe_count, self.probe_number = probe_count, None
 
     def transform_tensor(self, tensor, context):
-        if self.retest_number is None and len(shadow_attempt_numbers) == self.share_count:
-            self.retest_number = context.attempt_number
+        if self.probe_number is None and len(probe_attempt_numbers) == self.probe_count:
+            self.probe_number = context.attempt_number
             context.sleep(2.0)
-        return tensor if context.attempt_number == self.retest_number else tensor.zero_()
+        return tensor if context.attempt_number == self.probe_number else tensor.zero_()
 
 
 def find_fastest_worker(harness, stage_index=0):
@@ -131,189 +131,108 @@ def find_fastest_worker(harness, stage_index=0):
     return max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
 
 
-def run_shadow_aware_attack(monkeypatch, attack, *overrides, attempt_limit=32, stage_index=0):
-    shadow_attempt_numbers.clear()
+def run_probe_aware_attack(monkeypatch, attack, *overrides, attempt_limit=32, stage_index=0):
+    probe_attempt_numbers.clear()
     with create_harness(*TWO_STAGES, *overrides) as harness:
         harness.run_steps(10)
-        worker, run_share = find_fastest_worker(harness, stage_index), ShadowShares.run_share
+        worker = find_fastest_worker(harness, stage_index)
         worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
 
-        def reveal_share(shares, link):
+        def reveal_probe(link, attempt_number):
             if link.worker_id == worker_id:
-                shadow_attempt_numbers.add(shares._tasks.attempt.number)
-            return run_share(shares, link)
+                probe_attempt_numbers.add(attempt_number)
 
-        monkeypatch.setattr(ShadowShares, "run_share", reveal_share)
+        observe_probes(monkeypatch, reveal_probe)
         worker.start_attack(parse_attack_spec(f"{__name__}:{attack}"), {})
         result = run_case(harness, Case("", (), attempt_limit))
     assert_no_blame_or_stall(result)
     return result
 
 
-@pytest.mark.parametrize("suspends", [False, True])
 @pytest.mark.parametrize("depth", [4, 8])
-def test_p4_worker_that_is_honest_in_every_shadow_share_is_evicted(monkeypatch, depth, suspends):
-    attack, override = f"AdmittedZeros,suspends={suspends}", f"training.max_steps_in_flight={depth}"
-    assert_evicted_without_damage(run_shadow_aware_attack(monkeypatch, attack, override))
+def test_p4_worker_that_is_honest_in_every_probe_is_evicted(monkeypatch, depth):
+    attack, override = "AdmittedZeros", f"training.max_steps_in_flight={depth}"
+    assert_evicted_without_damage(run_probe_aware_attack(monkeypatch, attack, override))
 
 
 def test_p4_worker_that_corrupts_only_its_admitted_uploads_is_evicted(monkeypatch):
-    result = run_shadow_aware_attack(monkeypatch, "AdmittedZeros,tensor=weight_gradient")
+    result = run_probe_aware_attack(monkeypatch, "AdmittedZeros,tensor=weight_gradient")
     assert_evicted_without_damage(result)
 
 
 def test_p4_admitted_uploads_with_eight_steps_in_flight_evict_in_time(monkeypatch):
     attack, override = "AdmittedZeros,tensor=weight_gradient", "training.max_steps_in_flight=8"
-    result = run_shadow_aware_attack(monkeypatch, attack, override, stage_index=1)
+    result = run_probe_aware_attack(monkeypatch, attack, override, stage_index=1)
     assert_evicted_without_damage(result)
 
 
-def test_p4_worker_that_delays_its_shadow_shares_is_evicted_in_time(monkeypatch):
-    result = run_shadow_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=24)
+def test_p4_worker_that_delays_its_probes_is_evicted_in_time(monkeypatch):
+    result = run_probe_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=24)
     assert_evicted_without_damage(result)
 
 
-DECLARED_SHARE_LIMIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an honest worker may lack the memory for more"
-)
-
-
-@pytest.mark.parametrize(
-    "max_share_size", [64, pytest.param(1, marks=DECLARED_SHARE_LIMIT, id="declared_share_limit")]
-)
-def test_p4_late_worker_that_zeroes_half_of_a_share_passes_no_retest(monkeypatch, max_share_size):
-    run_share, passed_results = ShadowShares.run_share, []
-
-    async def record_result(shares, link):
-        detector = shares._tasks.pool.detector
-        if is_suspect := detector.is_suspect(link.worker_id):
+@pytest.mark.parametrize("max_share_size", [64, pytest.param(1, id="declared_share_limit")])
+def test_p4_late_worker_that_zeroes_half_of_a_share_is_evicted(monkeypatch, max_share_size):
+    def declare_limit(link, attempt_number):
+        if link.known_strike_count:
             link.max_share_size = max_share_size
-        await run_share(shares, link)
-        if is_suspect and not detector.is_evicted(link.worker_id):
-            passed_results.append(not detector.get_record(link.worker_id).needs_shadow_share)
 
-    monkeypatch.setattr(ShadowShares, "run_share", record_result)
+    observe_probes(monkeypatch, declare_limit)
     overrides = ("local.workers_per_stage=5", "training.microbatch_count=48")
-    result = run_shadow_aware_attack(monkeypatch, "PartialZeros,seconds=2.0", *overrides)
-    assert set(passed_results) == {False}
+    result = run_probe_aware_attack(monkeypatch, "PartialZeros,seconds=2.0", *overrides)
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.parametrize("share_count", [3, 4])
-def test_p4_worker_that_passes_one_late_retest_is_evicted_in_time(monkeypatch, share_count):
-    attack = f"OneCorrectRetest,{share_count=}"
-    result = run_shadow_aware_attack(monkeypatch, attack, attempt_limit=24)
+@pytest.mark.parametrize("probe_count", [1, 2])
+def test_p4_worker_that_passes_one_late_probe_is_evicted_in_time(monkeypatch, probe_count):
+    attack = f"OneCorrectProbe,{probe_count=}"
+    result = run_probe_aware_attack(monkeypatch, attack, attempt_limit=24)
     assert_evicted_without_damage(result)
 
 
-LATE_FIRST_STRIKE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its discarded tasks take over 20 attempts"
-)
-
-
-@pytest.mark.parametrize(
-    "seconds", [0.3, pytest.param(1.5, marks=LATE_FIRST_STRIKE, id="late_first_strike")]
-)
+@pytest.mark.parametrize("seconds", [0.3, pytest.param(1.5, id="late_first_strike")])
 def test_p4_worker_that_sends_late_zeros_is_evicted_in_time(monkeypatch, seconds):
-    result = run_shadow_aware_attack(monkeypatch, f"LateZeros,{seconds=}", attempt_limit=24)
+    result = run_probe_aware_attack(monkeypatch, f"LateZeros,{seconds=}", attempt_limit=24)
     assert_evicted_without_damage(result)
 
 
 def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
-    result = run_shadow_aware_attack(monkeypatch, "ZerosAndTaskError", attempt_limit=24)
+    result = run_probe_aware_attack(monkeypatch, "ZerosAndTaskError", attempt_limit=24)
     assert_evicted_without_damage(result)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its task errors replace the tests")
-def test_p4_worker_that_fails_a_task_after_each_shadow_share_is_evicted(monkeypatch):
+def test_p4_worker_that_fails_a_task_after_each_probe_is_evicted(monkeypatch):
     """P4 bounds the maximum over all attackers, so every seed must pass."""
     for seed in range(4):
         arguments = ("ZerosAndRepeatedTaskErrors", f"training.seed={seed}")
         with monkeypatch.context() as patch:
-            result = run_shadow_aware_attack(patch, *arguments, attempt_limit=24)
+            result = run_probe_aware_attack(patch, *arguments, attempt_limit=24)
         assert_evicted_without_damage(result)
 
 
-NO_ARCHIVED_WEIGHTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a share that outlasts the weights gets no verdict"
-)
-
-
-@pytest.mark.parametrize(
-    "attempt_limit", [40, pytest.param(20, marks=NO_ARCHIVED_WEIGHTS, id="no_archived_weights")]
-)
-def test_p4_late_shadow_shares_evict_although_no_peer_has_spare_memory(monkeypatch, attempt_limit):
-    monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
-    monkeypatch.setattr(replica_feed, "MAX_ARCHIVED_COUNT", 0)
-    result = run_shadow_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=40)
-    assert_evicted_without_damage(result, attempt_limit)
-
-
-@pytest.mark.parametrize(
-    ("target", "suspends"), [("activation", False), ("activation", True), ("weight_gradient", True)]
-)
-def test_p4_shadow_shares_that_outlast_the_recent_weights_are_audited(
-    monkeypatch, target, suspends
-):
-    monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
-    attack = f"DelayedZeros,tensor={target},suspends={suspends}"
-    result = run_shadow_aware_attack(monkeypatch, attack)
+@pytest.mark.parametrize("target", ["activation", "weight_gradient"])
+def test_p4_probes_that_outlast_the_weights_of_all_peers_give_strikes(monkeypatch, target):
+    result = run_probe_aware_attack(monkeypatch, f"DelayedZeros,tensor={target}")
     [attacker] = result.attackers
-    assert (attacker.evidence.check, attacker.evidence.score) == ("audit", 5 if suspends else 2)
+    assert (attacker.evidence.check, attacker.evidence.score) == ("audit", 3)
     assert_evicted_without_damage(result)
 
 
-def test_p9_honest_violation_that_outlasts_all_weights_gives_no_strike(monkeypatch):
-    """No peer has spare memory, and the statistics fail on the suspect's first shadow share."""
-    flag_results, tested_ids = ShadowShares._flag_results, []
-
-    async def flag_late_violation(shares, share):
-        await flag_results(shares, share)
-        pool, worker_id = shares._tasks.pool, share[0].link.worker_id
-        if pool.detector.is_suspect(worker_id) and not tested_ids:
-            share[0].results[Direction.FORWARD].flag = Flag(True, "an honest anomaly")
-            while len(pool.list_live_links(shares._tasks.replica_hash)) > 1:
-                await asyncio.sleep(0.1)
-            tested_ids.append(worker_id)
-
-    monkeypatch.setattr(ShadowShares, "_flag_results", flag_late_violation)
-    monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
-    monkeypatch.setattr(replica_feed, "MAX_ARCHIVED_COUNT", 0)
-    with create_harness(*TWO_STAGES) as harness:
-        harness.run_steps(5)
-        worker = find_fastest_worker(harness)
-        worker.alter_results(parse_attack_spec("zeros"))
-        harness.run_until(lambda: harness.totals.strike_counts)
-        worker.restore_results()
-        harness.run_until(lambda: tested_ids)
-        harness.run_steps(harness.totals.step_count + 3)
-    assert harness.totals.strike_counts == {1: 1}
-
-
-@pytest.mark.parametrize("suspends", [False, True])
 @pytest.mark.parametrize(
     "override", ["verification.audit_fraction=0", "training.max_steps_in_flight=8"]
 )
-def test_p4_gross_attackers_are_evicted_with_or_without_a_suspension(override, suspends):
-    attacks = create_gross_mixture(6, f",suspends={suspends}")
+def test_p4_gross_attackers_are_evicted_with_a_median_of_eight_attempts(override):
+    attacks = create_gross_mixture(6)
     result = run_attacks(attacks, NO_RAMP, override, attempt_limit=30, start_step=10)
     assert_evicted_without_damage(result)
-    assert min(result.attempts_to_evict) >= (9 if suspends else 3), "a strike covers 2 attempts"
+    assert min(result.attempts_to_evict) >= 5, "a strike covers 2 attempts"
+    assert statistics.median(result.attempts_to_evict) <= 8
     for attacker in result.attackers:
         assert attacker.evicted_attempt >= attacker.evidence.attempt_number, "open attempts count"
 
 
-def test_p4_intermittent_attackers_without_a_suspension_are_evicted():
-    result = run_attacks(["noise,period=8,count=3,suspends=false"], attempt_limit=30)
-    assert_evicted_without_damage(result)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="they behave like honest workers with a transient fault",
-)
-def test_p4_intermittent_attackers_with_a_suspension_are_evicted():
+def test_p4_intermittent_attackers_are_evicted():
     result = run_attacks(["noise,period=8,count=3"], attempt_limit=30)
     assert_evicted_without_damage(result)
 
@@ -329,7 +248,7 @@ def test_p4_attacker_with_one_peer_is_evicted():
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most of its shadow shares are right")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most of its probes are right")
 def test_p4_attacker_that_alters_few_samples_is_evicted():
     attack = "token_scale,factor=3,probability=0.1,stage=0,reviewer=honest"
     assert_evicted_without_damage(
@@ -346,37 +265,19 @@ def test_p4_stale_uploads_evict_an_attacker_with_one_peer():
     assert_evicted_without_damage(result)
 
 
-def test_p4_share_without_a_verdict_does_not_end_the_tests_of_a_suspended_worker(monkeypatch):
-    """The first shadow share after the strike outlasts the weights, and has no violation."""
-    run_share, outdated_ids = ShadowShares.run_share, set()
+@pytest.mark.parametrize("attack", ["drift,size=0.005", "noise,target=weight_gradient"])
+def test_p4_probe_without_a_verdict_does_not_end_the_tests_of_a_worker(monkeypatch, attack):
+    test_worker, passed_ids = Probes._test_worker, set()
 
-    async def run_first_share_late(shares, link):
-        if shares._tasks.pool.detector.is_suspect(link.worker_id) and not outdated_ids:
-            outdated_ids.add(link.worker_id)
-            shares._auditors._draw_auditors = lambda *arguments, **options: []
-            shares._is_outdated = lambda: True
-        await run_share(shares, link)
+    async def pass_first_probe(probes, link, *arguments):
+        if not link.known_strike_count or passed_ids:
+            return await test_worker(probes, link, *arguments)
+        passed_ids.add(link.worker_id)
+        probes._pool.detector.apply_event(link.worker_id, Outcome.PASS)
 
-    monkeypatch.setattr(ShadowShares, "run_share", run_first_share_late)
-    attack = "drift,size=0.005,suspends=true,reviewer=honest"
-    assert_evicted_without_damage(run_attacks([attack], *TWO_STAGES, start_step=0))
-
-
-def test_p4_forward_pass_alone_does_not_end_the_tests_of_a_suspended_worker(monkeypatch):
-    """After a restart and a refusal, a stage may have no confirmed output gradients."""
-    draw_share, tested_ids = ShadowShares._draw_share, set()
-
-    def draw_first_share_without_gradients(shares, link):
-        share = draw_share(shares, link)
-        if shares._tasks.pool.detector.is_suspect(link.worker_id) and not tested_ids:
-            tested_ids.add(link.worker_id)
-            for work in share:
-                work.confirmed_operands.discard(Direction.BACKWARD)
-        return share
-
-    monkeypatch.setattr(ShadowShares, "_draw_share", draw_first_share_without_gradients)
-    attack = "noise,target=weight_gradient,suspends=true,reviewer=honest"
-    assert_evicted_without_damage(run_attacks([attack], *TWO_STAGES, start_step=0))
+    monkeypatch.setattr(Probes, "_test_worker", pass_first_probe)
+    result = run_attacks([f"{attack},reviewer=honest"], *TWO_STAGES, start_step=0)
+    assert_evicted_without_damage(result)
 
 
 CONSISTENT_FORGER = pytest.mark.xfail(

@@ -36,18 +36,9 @@ def test_p4_attacker_on_a_very_slow_link_is_evicted(target, uplink_mbit, downlin
     assert_evicted_in_time(f"target={target}", uplink_mbit, downlink_mbit)
 
 
-def test_p4_attacker_without_a_suspension_is_evicted_although_a_challenge_takes_ten_steps():
-    assert_evicted_in_time("target=weight_gradient,suspends=false", 0.5, 300)
-
-
-EXCEEDS_LIMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes 21 attempts")
-
-
-@pytest.mark.parametrize(
-    ("uplink_mbit", "suspends"), [pytest.param(0.25, False, marks=EXCEEDS_LIMIT), (0.5, True)]
-)
-def test_p4_attacker_on_an_extremely_slow_link_is_evicted(uplink_mbit, suspends):
-    assert_evicted_in_time(f"target=weight_gradient,suspends={suspends}", uplink_mbit, 300)
+@pytest.mark.parametrize("uplink_mbit", [0.25, 0.5])
+def test_p4_attacker_on_an_extremely_slow_link_is_evicted(uplink_mbit):
+    assert_evicted_in_time("target=weight_gradient", uplink_mbit, 300)
 
 
 def assert_evicted_in_time(keys, uplink_mbit, downlink_mbit):

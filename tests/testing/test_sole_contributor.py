@@ -8,7 +8,7 @@ from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.transport.link import LinkProfile
 from stagewise.worker.health import DeviceHealth
 from tests.testing.harness_runs import create_harness
-from tests.testing.test_omitted_retests import restart_verifiers
+from tests.testing.test_omitted_probes import restart_verifiers
 from tests.testing.test_probation import TWO_STAGES
 
 

@@ -3,20 +3,18 @@
 from unittest import mock
 
 import pytest
-from stagewise.verifier.attempt.auditors import Auditors
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
-from stagewise.verifier.attempt.tasks import StageTasks
 
-from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.trusted import Direction
+from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
-from stagewise.verifier.attempt.flow import MAX_MAGNITUDES
-from tests.testing.harness_runs import assert_no_blame_or_stall, create_harness
+from stagewise.verifier.attempt.inspection import MAX_MAGNITUDES, Inspection
+from stagewise.verifier.audits.auditors import Auditors
+from tests.testing.harness_runs import assert_no_blame_or_stall, create_harness, observe_probes
 
-shadow_shares = set()
-"""The `first_step` of an ally, and the attempt number of each of its shadow shares."""
+probes = set()
+"""The `first_step` of an ally, and the attempt number of each of its probes."""
 
 
 class LargeGradients:
@@ -28,8 +26,8 @@ class LargeGradients:
         self.first_step = first_step
 
     def corrupt_input_gradient(self, gradient, context):
-        is_shadow = (self.first_step, context.attempt_number) in shadow_shares
-        if context.step >= self.first_step and not is_shadow:
+        is_probe = (self.first_step, context.attempt_number) in probes
+        if context.step >= self.first_step and not is_probe:
             gradient[:, 3] = gradient[:, 3].sign() * 0.99 * MAX_MAGNITUDES[Direction.BACKWARD]
         return gradient
 
@@ -44,14 +42,11 @@ class LargeGradients:
 def test_p4_gross_attacker_is_evicted_although_allies_give_its_peers_violations(
     monkeypatch, attack
 ):
-    shadow_shares.clear()
-    first_steps, run_share = {}, ShadowShares.run_share
-
-    def reveal_share(shares, link):
-        shadow_shares.add((first_steps.get(link.worker_id), shares._tasks.attempt.number))
-        return run_share(shares, link)
-
-    monkeypatch.setattr(ShadowShares, "run_share", reveal_share)
+    probes.clear()
+    first_steps = {}
+    observe_probes(
+        monkeypatch, lambda link, number: probes.add((first_steps.get(link.worker_id), number))
+    )
     with create_harness(
         *("local.workers_per_stage=9", "training.microbatch_count=72"),
         *("local.emulate_links=false", "training.overlap_ramp_steps=0"),
@@ -71,16 +66,17 @@ def test_p4_gross_attacker_is_evicted_although_allies_give_its_peers_violations(
 @pytest.mark.parametrize("stage_index", [1, 2])
 def test_hostile_majority_does_not_outvote_honest_violations(monkeypatch, stage_index):
     """An outdated baseline makes violations of all activations, and three of five are zeros."""
-    flag_results = StageTasks.flag_results
+    flag_results = Inspection.flag_results
 
-    def flag_all_results(tasks, direction, work_items, *peers):
+    def flag_all_results(inspection, direction, work_items):
+        tasks = inspection._tasks
         flags = {work.microbatch: Flag(True, "the baseline is outdated") for work in work_items}
         is_outdated = tasks.codecs.layout.stage_index == stage_index and tasks.attempt.number >= 4
-        find_flags = (lambda *arguments: flags) if is_outdated else tasks.inspector.find_flags
-        with mock.patch.object(tasks.inspector, "find_flags", find_flags):
-            flag_results(tasks, direction, work_items, *peers)
+        find_flags = (lambda *arguments: flags) if is_outdated else inspection.inspector.find_flags
+        with mock.patch.object(inspection.inspector, "find_flags", find_flags):
+            flag_results(inspection, direction, work_items)
 
-    monkeypatch.setattr(StageTasks, "flag_results", flag_all_results)
+    monkeypatch.setattr(Inspection, "flag_results", flag_all_results)
     with create_harness("local.workers_per_stage=5", "local.emulate_links=false") as harness:
         target = "activation" if stage_index == 1 else "loss"
         harness.add_attacks([f"zeros,{target=!s},stage={stage_index},count=3,start_step=4"])
@@ -90,13 +86,13 @@ def test_hostile_majority_does_not_outvote_honest_violations(monkeypatch, stage_
 
 
 def test_violators_that_leave_after_their_reviews_outvote_no_honest_worker(monkeypatch):
-    find_violating_quorum = Auditors._find_violating_quorum
+    create_vote = Auditors.create_vote
 
-    def find_after_disconnection(auditors, *arguments):
+    def create_after_disconnection(auditors, *arguments):
         with mock.patch.dict(auditors._pool.links, clear=True):
-            return find_violating_quorum(auditors, *arguments)
+            return create_vote(auditors, *arguments)
 
-    monkeypatch.setattr(Auditors, "_find_violating_quorum", find_after_disconnection)
+    monkeypatch.setattr(Auditors, "create_vote", create_after_disconnection)
     with create_harness("local.workers_per_stage=4", "local.emulate_links=false") as harness:
         harness.add_attacks(["zeros,stage=0,count=3,start_step=4"])
         harness.run_steps(6, max_refusal_count=4)

@@ -86,8 +86,7 @@ class Stage:
     async def finish_audits(self, request: FinishAudits) -> AuditReport:
         if (attempt := self._attempts.get(request.attempt)) is None:
             return AuditReport([], [])
-        seconds = self._config.scheduling.task_timeout_seconds + self.workers.pool.flow_seconds
-        timeout_seconds = seconds if request.has_timeout else None
+        timeout_seconds = self._compute_audit_timeout() if request.has_timeout else None
         return await attempt.reduction.finish_audits(request.admitted, timeout_seconds)
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
@@ -190,6 +189,9 @@ class Stage:
             ledger.workers[key].stage_index == stage_index for key in ledger.evictions
         )
         return self._config.scheduling.min_workers_per_stage - evicted_count
+
+    def _compute_audit_timeout(self) -> float:
+        return self._config.scheduling.task_timeout_seconds + self.workers.pool.flow_seconds
 
     def _get_open_attempt(self, attempt: AttemptId) -> OpenAttempt:
         if attempt not in self._attempts:

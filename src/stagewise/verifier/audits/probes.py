@@ -97,7 +97,7 @@ class Probes:
                     if (probe := self._find_probe(link)) is not None:
                         self._last_attempt_numbers[link.worker_id] = attempt.id.number
                         self._running_links.add(link)
-                        group.create_task(self._test_worker(link, probe, attempt))
+                        group.create_task(self._run_probe(link, probe, attempt))
 
     def _is_due(self, link: WorkerLink, attempt: _Attempt) -> bool:
         detector, number = self._pool.detector, attempt.id.number
@@ -149,6 +149,15 @@ class Probes:
         collection = group.create_task(_audit_work(tasks, work, upload, self._pool.quorum.size))
         self._probes.appendleft(_Probe(attempt, upload, collection))
 
+    async def _run_probe(self, link: WorkerLink, probe: _Probe, attempt: _Attempt) -> None:
+        try:
+            await self._test_worker(link, probe, attempt)
+        except Exception as error:  # One worker's results must not end the whole stage.
+            context = {"message": "A probe failed", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
+        self._running_links.remove(link)
+        self._has_changed.set()
+
     async def _test_worker(self, link: WorkerLink, probe: _Probe, attempt: _Attempt) -> None:
         detector, replica_hash = self._pool.detector, probe.attempt.replica_hash
         record, [reference] = detector.get_record(link.worker_id), probe.upload.share
@@ -168,8 +177,6 @@ class Probes:
             # Without a verdict, the worker passes too: its admitted work then decides.
             if upload and detector.get_record(link.worker_id) == record:
                 detector.apply_event(link.worker_id, Outcome.PASS)
-        self._running_links.remove(link)
-        self._has_changed.set()
 
 
 async def _audit_work(

@@ -1,4 +1,4 @@
-"""Workers with a strike whose retests a fault or the routing could omit."""
+"""Workers with a strike whose probes a fault or the routing could omit."""
 
 import random
 from unittest import mock
@@ -7,7 +7,8 @@ import pytest
 
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.state import decode_state
-from stagewise.protocol.records import AttemptId
+from stagewise.detection.worker_states import PROBATION_ATTEMPTS, Outcome
+from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
 from stagewise.transport.link import LinkProfile
@@ -20,30 +21,28 @@ from tests.testing.harness_runs import (
 from tests.testing.test_probation import TWO_STAGES, find_fastest_worker
 from tests.verifier.test_pool import OpenPool
 
-NOISY_UPLOADS = "noise,target=weight_gradient,suspends=true,reviewer=honest"
+NOISY_UPLOADS = "noise,target=weight_gradient,reviewer=honest"
 RESTART_SECONDS = 0.1
 
 
-@pytest.mark.parametrize("is_admitted", [True, False])
-def test_p4_selected_worker_that_needs_an_admitted_retest_gets_a_microbatch(is_admitted):
+def test_p4_selected_worker_on_probation_gets_a_microbatch():
     """With 10 workers and one microbatch, a draw by capacity omits it in 9 of 10 attempts."""
     pool = OpenPool(worker_count=10)
-    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "zeros", is_admitted=is_admitted)
-    pool.detector.pass_shadow_share(0)
-    covered_attempt = pool.detector.get_record(0).last_strike_attempt
+    pool.add_strike(0)
+    pool.detector.apply_event(0, Outcome.PASS)
 
     def draw_first_worker(attempt_number, seed):
         pool.detector.attempt_number = attempt_number
         pool.select_workers("replica")
-        attempt, host = AttemptId(1, attempt_number, 0), mock.Mock(random=random.Random(seed))
-        shares = Shares(mock.Mock(pool=pool, attempt=attempt, host=host), pool.begin_attempt())
+        tasks = mock.Mock(pool=pool, host=mock.Mock(random=random.Random(seed)))
+        shares = Shares(tasks, pool.begin_attempt())
         assert 0 in shares.active.links
         worker_id = shares.draw_link().worker_id
         pool.end_attempt(shares.active)
         return worker_id
 
-    assert {draw_first_worker(covered_attempt, seed) for seed in range(20)} != {0}
-    assert {draw_first_worker(covered_attempt + 1, seed) for seed in range(20)} == {0}
+    assert {draw_first_worker(PROBATION_ATTEMPTS - 1, seed) for seed in range(20)} == {0}
+    assert {draw_first_worker(PROBATION_ATTEMPTS, seed) for seed in range(20)} != {0}
 
 
 def run_until_strike(harness, worker):
@@ -54,14 +53,14 @@ def run_until_strike(harness, worker):
 
 
 def restart_verifiers_with_a_failing_last_stage(harness):
-    """The verifiers lose their shadow sources, and no microbatch gets an output gradient."""
+    """No microbatch gets an output gradient."""
     for worker in harness.cluster.list_workers(1):
         worker.alter_results(parse_attack_spec("non_finite,target=loss,reviewer=attack"))
     restart_verifiers(harness)
 
 
 def restart_verifiers_with_a_failing_first_stage(harness):
-    """The verifiers lose their shadow sources, and no later stage gets a confirmed input."""
+    """No later stage gets an input."""
     for worker in harness.cluster.list_workers(0):
         worker.alter_results(parse_attack_spec("non_finite,target=activation,reviewer=attack"))
     restart_verifiers(harness)
@@ -98,7 +97,7 @@ def test_p4_forger_is_evicted_while_an_earlier_stage_refuses_every_attempt():
     assert_evicted_without_damage(result)
 
 
-def test_p9_repaired_worker_passes_its_retest_while_the_next_stage_refuses_every_attempt():
+def test_p9_repaired_worker_passes_its_probe_while_the_next_stage_refuses_every_attempt():
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
         worker = find_fastest_worker(harness)
@@ -109,7 +108,7 @@ def test_p9_repaired_worker_passes_its_retest_while_the_next_stage_refuses_every
         assert not any(harness.run_attempt() for _ in range(12))
         state = decode_state(harness.cluster.read_blob(harness.totals.state.detectors[0]))
     record = state.records[worker_id]
-    assert (record.total_strike_count, record.needs_shadow_share) == (1, False)
+    assert (len(record.strike_attempts), record.is_verified) == (1, True)
 
 
 @pytest.mark.parametrize(
@@ -120,7 +119,7 @@ def test_p4_random_inputs_expose_wrong_hand_offs(stage_index, attack):
     with create_harness() as harness:
         harness.run_steps(4)
         worker = find_fastest_worker(harness, stage_index)
-        worker.start_attack(parse_attack_spec(f"{attack},suspends=true,reviewer=honest"), {})
+        worker.start_attack(parse_attack_spec(f"{attack},reviewer=honest"), {})
         run_until_strike(harness, worker)
         restart_verifiers_with_a_failing_first_stage(harness)
         result = run_case(harness, Case("", (), 22))
@@ -130,7 +129,7 @@ def test_p4_random_inputs_expose_wrong_hand_offs(stage_index, attack):
 
 
 @pytest.mark.parametrize("stage_index", [1, 2])
-def test_p9_repaired_worker_passes_its_retest_on_random_inputs(stage_index):
+def test_p9_repaired_worker_passes_its_probe_on_random_inputs(stage_index):
     with create_harness() as harness:
         harness.run_steps(4)
         worker = find_fastest_worker(harness, stage_index)
@@ -141,8 +140,8 @@ def test_p9_repaired_worker_passes_its_retest_on_random_inputs(stage_index):
         assert not any(harness.run_attempt() for _ in range(12))
         blob_id = harness.totals.state.detectors[stage_index]
         records = decode_state(harness.cluster.read_blob(blob_id)).records
-    assert sum(record.total_strike_count for record in records.values()) == 1
-    assert not records[worker_id].needs_shadow_share
+    assert sum(len(record.strike_attempts) for record in records.values()) == 1
+    assert records[worker_id].is_verified
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step waits for a download")
