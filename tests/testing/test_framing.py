@@ -8,6 +8,7 @@ from stagewise.detection.worker_states import Origin, Outcome
 from stagewise.protocol.records import AttemptId
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.stage import Stage
+from stagewise.verifier.tasks import StageTasks
 from tests.testing.harness_runs import create_harness, prefer_hostile_auditors
 
 SIX_WORKERS = ("local.workers_per_stage=6", "training.microbatch_count=16")

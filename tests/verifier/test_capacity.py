@@ -22,7 +22,6 @@ def create_link(uplink=4e5, delta_seconds=0.1, hand_off_seconds=0.0):
         downlink=downlink,
         latency_seconds=0.02,
         hand_off_seconds=hand_off_seconds,
-        gradient_seconds=0,
     )
 
 

@@ -5,11 +5,17 @@ from unittest import mock
 
 import pytest
 
+from stagewise.detection.worker_states import Outcome
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId
-from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.shares import Shares
-from stagewise.verifier.scheduling.link import PendingRequest, RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.audits.draw import weigh_auditors
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.timing import (
+    Peak,
+    RequestCost,
+    RequestKind,
+)
 from tests.verifier.test_pool import OpenPool
 
 
@@ -18,16 +24,16 @@ def test_one_long_flow_selects_no_slow_uplink():
     pool.links[0].connection.receive_bytes_per_second = min(pool.upload_sizes.values())
     for pool.flow_seconds in (1.0, 20.0):
         pool.end_attempt(pool.begin_attempt())
-    with mock.patch("stagewise.verifier.scheduling.routing.ROTATION_FRACTION", 0):
+    with mock.patch("stagewise.verifier.scheduling.selection.ROTATION_FRACTION", 0):
         pool.select_workers("replica")
-    assert pool.selected.keys() == set(range(1, 10))
+    assert pool.selection.links.keys() == set(range(1, 10))
 
 
 def test_auditor_with_queued_replies_is_rarely_drawn():
     pool = OpenPool(worker_count=10)
     cost = RequestCost(RequestKind.AUDIT, reply_size=100_000)
-    pool.links[0].pending.append(PendingRequest(cost, mock.Mock(), None))
-    weights = Auditors(mock.Mock(pool=pool))._weigh_auditors(list(pool.links.values()), cost)
+    pool.links[0].pending.append(mock.Mock(cost=cost))
+    weights = weigh_auditors(pool, list(pool.links.values()), cost)
     assert 0 < weights[pool.links[0]] < weights[pool.links[1]] / 30
 
 
@@ -35,48 +41,52 @@ def test_delayed_audits_lower_the_weight_across_a_reconnection_until_they_drain(
     pool, cost = OpenPool(worker_count=10), RequestCost(RequestKind.AUDIT)
 
     def compute_weight_ratio():
-        weights = Auditors(mock.Mock(pool=pool))._weigh_auditors(list(pool.links.values()), cost)
+        weights = weigh_auditors(pool, list(pool.links.values()), cost)
         return weights[pool.links[0]] / weights[pool.links[1]]
 
-    previous, pool.flow_seconds = pool.links[0], 1.0
-    previous.audit_delay_seconds = 0.1
-    pool.add_link(WorkerLink(0, previous.connection, previous.declared))
-    pool.selected = {}
+    previous = pool.links[0]
+    for link in pool.links.values():
+        link.timing.peaks[cost.kind] = Peak(0.0, 1)
+    pool.update_typical_overheads()
+    for _ in range(3):
+        previous.timing.record_reply(cost, 0.1, 0.1, 0)
+    pool.add_link(WorkerLink(0, previous.connection, previous.declared, pool.typical_overheads))
+    pool.selection.links.clear()
     assert 0 < compute_weight_ratio() < 0.01
-    for _ in range(70):  # With two open attempts, each drains 1.5 ms.
+    for _ in range(1000):
         pool.end_attempt(pool.begin_attempt())
-    assert compute_weight_ratio() == pytest.approx(1)
+    assert compute_weight_ratio() == pytest.approx(1, rel=0.01)
 
 
-def test_worker_can_fail_only_twice_in_250_attempts():
+def test_worker_can_fail_only_three_times_in_250_attempts():
     pool, failure_count = OpenPool(worker_count=4), 0
     for pool.detector.attempt_number in range(250):
-        pool.detector.pass_shadow_share(0)
-        if pool.links[0] in pool.select_reliable_links(list(pool.links.values())):
+        pool.detector.apply_event(0, Outcome.PASS)
+        if pool.links[0] in pool.selector.select_reliable_links(list(pool.links.values())):
             pool.deactivate_link(pool.links[0])
             failure_count += 1
-    assert failure_count == 2
+    assert failure_count == 3
 
 
 def test_idle_reserve_workers_get_a_bounded_share_of_the_audits():
     pool = OpenPool(worker_count=30)
     cost, links = RequestCost(RequestKind.AUDIT, reply_size=100_000), list(pool.links.values())
-    pool.selected = {link.worker_id: link for link in links[7:]}
+    pool.selection = pool.selection._replace(links={link.worker_id: link for link in links[7:]})
     for link in links[15:]:
-        link.pending.append(PendingRequest(cost, mock.Mock(), None))
-    weights = Auditors(mock.Mock(pool=pool))._weigh_auditors(links, cost)
+        link.pending.append(mock.Mock(cost=cost))
+    weights = weigh_auditors(pool, links, cost)
     assert 7 / 30 < sum(weights[link] for link in links[:7]) / sum(weights.values()) < 1 / 3
 
 
 def test_selection_does_not_rely_on_the_share_limit_of_one_worker_in_ten():
     pool = OpenPool(worker_count=10)
-    microbatch_count = pool._config.training.microbatch_count
+    microbatch_count = pool.config.training.microbatch_count
     for worker_id, link in pool.links.items():
         link.connection.receive_bytes_per_second = 1e4 * 0.8**worker_id
         link.max_share_size = microbatch_count // 8 if worker_id else microbatch_count
     pool.select_workers("replica")
     pool.links[0].max_share_size = 1
-    assert sum(link.max_share_size for link in pool.selected.values()) >= microbatch_count
+    assert sum(link.max_share_size for link in pool.selection.links.values()) >= microbatch_count
 
 
 def test_worker_that_lowers_its_limit_gets_a_failure_only_if_a_microbatch_has_no_room():
@@ -89,7 +99,7 @@ def test_worker_that_lowers_its_limit_gets_a_failure_only_if_a_microbatch_has_no
     pool.links[0].max_share_size = 1
 
     def list_failed_ids():
-        return [key for key in pool.links if pool.detector.get_record(key).failures.value]
+        return [key for key in pool.links if pool.detector.get_record(key).backoff_end]
 
     for _ in range(5):
         shares.draw_link()

@@ -1,6 +1,5 @@
 import random
 from collections import Counter
-from types import SimpleNamespace
 
 import pytest
 
@@ -8,8 +7,6 @@ from stagewise.verifier.scheduling.routing import (
     MAX_SHARE_RATIO,
     Router,
     choose_gradient_codec,
-    compute_transfer_budget,
-    select_rotating,
 )
 
 
@@ -46,13 +43,6 @@ def test_removed_worker_is_never_drawn():
     assert router.draw_worker() is None
 
 
-@pytest.mark.parametrize(("worker_count", "expected_count"), [(0, 1), (6, 6), (12, 10)])
-def test_budget_admits_the_fastest_workers(worker_count, expected_count):
-    uplinks = [100.0 * 2**index for index in range(10)]
-    budget = compute_transfer_budget(uplinks, 1000, worker_count, free_seconds=0.0)
-    assert sum(rate * budget >= 1000 for rate in uplinks) == expected_count
-
-
 def test_codec_is_the_most_precise_that_fits():
     sizes = {"int1": 100, "int2": 200, "int4": 400}
     chosen = [choose_gradient_codec(sizes, uplink, 1.0) for uplink in (10, 250, 9999)]
@@ -69,15 +59,3 @@ def test_complete_share_gets_no_further_task():
             complete_count += 1
             assert 0 not in [router.draw_worker() for _ in range(56)]
     assert complete_count > 10
-
-
-def test_slower_workers_alternate_unless_that_cannot_make_up_for_their_uplink():
-    uplinks = [*range(100, 90, -1), 50, 40]
-    workers = [SimpleNamespace(uplink=uplink, last_admitted_attempt=-1) for uplink in uplinks]
-    counts = Counter()
-    for attempt_number in range(6):
-        for worker in select_rotating(workers, 10, rotates=True):
-            worker.last_admitted_attempt = attempt_number
-            counts[worker.uplink] += 1
-    assert counts.total() == 60
-    assert (counts[93], counts[50], counts[40]) == (6, 3, 0)

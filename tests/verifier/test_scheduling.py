@@ -5,28 +5,21 @@ from itertools import pairwise
 
 import pytest
 
-from stagewise.detection.detector import StageDetector
-from stagewise.detection.eviction_policy import (
-    BACKOFF_ATTEMPTS,
-    WorkerRecord,
-    add_failure,
-    pass_shadow_share,
-)
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.records import AttemptId
 from stagewise.protocol.status import DIVERGENCE_PREFIX
-from stagewise.protocol.worker import Backward, ChallengeUpload, Forward, Upload
+from stagewise.protocol.worker import Backward, Forward, Upload
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.simulator.loop import get_current_process
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.attempt.reduction import REDO_WORKER_COUNT
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
-from stagewise.verifier.scheduling.pool import FAIRNESS_PERIOD_ATTEMPTS, WorkerPool
+from stagewise.verifier.audits.probes import Probes
+from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.selection import FAIRNESS_PERIOD_ATTEMPTS
 from stagewise.verifier.stage import Stage
 from stagewise.worker.engine import Engine
-from tests.verifier.test_pool import OpenPool
+from tests.testing.harness_runs import observe_probes
 
 SMALL_RUN = [
     *("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16"),
@@ -65,18 +58,18 @@ def test_newcomers_on_slow_downlinks_delay_no_step(download_mbit):
     assert sum(intervals[-20:]) < 1.25 * sum(usual)
 
 
-def test_worker_that_is_silent_after_its_upload_costs_one_deadline(monkeypatch):
+def test_worker_that_is_silent_before_its_upload_costs_one_deadline(monkeypatch):
     execute_batch = Engine.execute_batch
 
-    def pause_at_challenge(engine, batch):
-        if isinstance(batch[0], ChallengeUpload) and get_current_process() is process:
+    def pause_at_upload(engine, batch):
+        if isinstance(batch[0], Upload) and get_current_process() is process:
             process.is_paused = True
         return execute_batch(engine, batch)
 
     with create_harness(4) as harness:
         harness.run_steps(5)
         process = harness.cluster.workers[0].machine.process
-        monkeypatch.setattr(Engine, "execute_batch", pause_at_challenge)
+        monkeypatch.setattr(Engine, "execute_batch", pause_at_upload)
         intervals = measure_commit_intervals(harness, lambda step_count: step_count == 8)
         assert process.is_paused
     assert sum(intervals) < 3
@@ -100,14 +93,14 @@ def test_only_the_first_failed_uploads_are_split_among_several_peers(monkeypatch
     assert 10 + 4 <= len(upload_failures) < 10 + 4 * REDO_WORKER_COUNT
 
 
-def test_shadow_share_ends_with_its_stage(monkeypatch):
+def test_probe_ends_with_its_stage(monkeypatch):
     tasks = []
 
-    async def wait_forever(shadow_shares, link):
+    async def wait_forever(*arguments):
         tasks.append(asyncio.current_task())
         await asyncio.Event().wait()
 
-    monkeypatch.setattr(ShadowShares, "run_share", wait_forever)
+    monkeypatch.setattr(Probes, "_test_worker", wait_forever)
     with create_harness(4) as harness:
         harness.add_attacks(["withhold,stage=0"])
         harness.run_until(lambda: tasks)
@@ -154,22 +147,13 @@ def test_backoff_applies_again_after_all_workers_of_a_stage_have_failed(monkeypa
         harness.run_steps(2)
         for pool in pools:
             for worker_id in pool.links:
-                pool.detector.add_failure(worker_id)
+                pool.add_failure(worker_id)
         harness.run_steps(12)
         for pool in pools:
-            assert len(pool.select_reliable_links(list(pool.links.values()))) == 4
-            pool.detector.add_failure(min(pool.links))
+            assert len(pool.selector.select_reliable_links(list(pool.links.values()))) == 4
+            pool.add_failure(min(pool.links))
         harness.run_steps(16)
-        assert not any(min(pool.links) in pool.selected for pool in pools)
-
-
-def test_repeated_failures_lengthen_the_backoff_up_to_its_limit():
-    record, backoffs = WorkerRecord(), []
-    for _ in range(12):
-        record = pass_shadow_share(add_failure(record, attempt_number=0))
-        backoffs.append(record.backoff_end)
-    assert backoffs == [*BACKOFF_ATTEMPTS, *[BACKOFF_ATTEMPTS[-1]] * 9]
-    assert add_failure(record, 10**4).backoff_end == 10**4 + BACKOFF_ATTEMPTS[0]
+        assert not any(min(pool.links) in pool.selection.links for pool in pools)
 
 
 def test_burst_of_commits_refuses_no_attempt(monkeypatch):
@@ -188,15 +172,6 @@ def test_burst_of_commits_refuses_no_attempt(monkeypatch):
     assert not harness.totals.refusal_causes
 
 
-def test_share_of_an_earlier_attempt_does_not_clear_a_violation():
-    detector = OpenPool(worker_count=2).detector
-    detector.attempt_number = 5
-    detector.add_violation(0)
-    for number, expected in ((4, {0: 5}), (6, {})):
-        detector.confirm_share(0, AttemptId(1, number, number))
-        assert detector.violation_attempts == expected
-
-
 def delay_replies(harness, worker, request_types, seconds):
     def delay_reply(request):
         if isinstance(request, request_types):
@@ -205,56 +180,27 @@ def delay_replies(harness, worker, request_types, seconds):
     worker.link.on_request = delay_reply
 
 
-def test_p9_late_challenges_of_shadow_shares_give_no_failure(monkeypatch):
+def test_p9_late_probes_give_no_failure(monkeypatch):
     """The slow downlink excludes the worker from admitted work and audits, so no step waits."""
-    failed_ids, shadow_ids = [], []
-    add_failure, run_share = StageDetector.add_failure, ShadowShares.run_share
-
-    def record_failure(detector, worker_id):
-        failed_ids.append(worker_id)
-        add_failure(detector, worker_id)
-
-    def record_share(shares, link):
-        shadow_ids.append(link.worker_id)
-        return run_share(shares, link)
-
-    monkeypatch.setattr(StageDetector, "add_failure", record_failure)
-    monkeypatch.setattr(ShadowShares, "run_share", record_share)
+    failed_ids, probed_ids = [], []
+    monkeypatch.setattr(WorkerPool, "add_failure", lambda pool, key: failed_ids.append(key))
+    observe_probes(monkeypatch, lambda link, number: probed_ids.append(link.worker_id))
     with create_harness(4) as harness:
         worker = harness.cluster.list_workers(0)[0]
         worker.link.profile = LinkProfile(1e6, 2e6, 0.02)
-        delay_replies(harness, worker, ChallengeUpload, 1.0)
+        delay_replies(harness, worker, Upload, 1.0)
         harness.run_steps(100)
         worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
-        assert shadow_ids.count(worker_id) >= 5
+        assert probed_ids.count(worker_id) >= 5
         assert not harness.totals.state.committed_step_counts[worker_id]
         assert not failed_ids
-
-
-@pytest.mark.parametrize("earlier_seconds", [0.0, 0.7])
-def test_p9_late_shadow_challenge_charges_the_earlier_delays(earlier_seconds):
-    """Steps wait `earlier_seconds`, less than `MIN_BUCKET_SECONDS`, before each late challenge."""
-    pool = OpenPool(worker_count=4)
-    pool.end_attempt(pool._attempts[0])
-    link = pool.links[0]
-    link.planned_uplink = 0.0
-
-    async def miss_deadlines():
-        with link.ignore_delays(is_busy=False):
-            assert link.has_only_shadow_work
-            for _ in range(100):
-                link.delay_seconds += earlier_seconds
-                pool.deadlines._replace_worker(link, 1.0 + link.delay_seconds, is_timeout=False)
-
-    asyncio.run(miss_deadlines())
-    assert bool(pool.detector.get_record(0).failures.value) == bool(earlier_seconds)
 
 
 @pytest.mark.parametrize("seconds", [0.1, pytest.param(0.5, id="slowest_device")])
 def test_p5_worker_with_a_slow_device_contributes_in_a_period(seconds):
     with create_harness(4) as harness:
         worker = harness.cluster.list_workers(0)[0]
-        delay_replies(harness, worker, Forward | Backward | Upload | ChallengeUpload, seconds)
+        delay_replies(harness, worker, Forward | Backward | Upload, seconds)
         harness.run_steps(FAIRNESS_PERIOD_ATTEMPTS + 4)
         worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
         assert harness.totals.state.committed_step_counts[worker_id]

@@ -1,7 +1,7 @@
-"""A slow device must be able to pass the shadow share that follows its strike."""
+"""A slow device must be able to pass the probe that follows its strike."""
 
-from stagewise.adversaries.specification import parse_attack_spec
-from stagewise.protocol.worker import Backward, ChallengeUpload, Forward, Upload
+from stagewise.protocol.worker import Backward, Forward, Upload
+from stagewise.testing.attack import parse_attack_spec
 from stagewise.verifier.scheduling.pool import FAIRNESS_PERIOD_ATTEMPTS
 from tests.verifier.test_scheduling import create_harness, delay_replies
 
@@ -18,7 +18,7 @@ class OneWrongActivation:
 def test_p5_slow_device_contributes_after_one_strike():
     with create_harness(4) as harness:
         worker = harness.cluster.list_workers(0)[0]
-        delay_replies(harness, worker, Forward | Backward | Upload | ChallengeUpload, 0.5)
+        delay_replies(harness, worker, Forward | Backward | Upload, 0.5)
         harness.run_steps(10)
         worker.start_attack(parse_attack_spec(f"{__name__}:OneWrongActivation"), {})
         harness.run_steps(2 * FAIRNESS_PERIOD_ATTEMPTS + 4)

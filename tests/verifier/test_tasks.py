@@ -24,9 +24,10 @@ from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import Tensors, WeightsChunk
 from stagewise.verifier.attempt.flow import Flow
-from stagewise.verifier.attempt.tasks import StageTasks
-from stagewise.verifier.attempt.work_items import Result, WorkItem
+from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.scheduling.replica_feed import Replica
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import Result, WorkItem
 from stagewise.worker.engine import Engine
 
 CONFIG = RunConfig()
@@ -43,14 +44,14 @@ def run_both_passes(
     content = bytes(CODECS.replica.encode_full(weights))
     engine.execute_batch([WeightsChunk(replica_hash, 0, content)])
 
-    async def send_request(request: Message, *_: object) -> Message:
+    async def send_request(request: Message, *_: object, **__: object) -> Message:
         return alter_reply(engine.execute_batch([request])[0])
 
-    link = mock.Mock(uplink=uplink, send_request=send_request)
-    host, replica = mock.Mock(random=random.Random(0)), Replica(0, replica_hash, weights)
-    tasks = StageTasks(
-        host, AttemptId(0, 0, 0), 0, replica, CODECS, mock.Mock(), CONFIG.verification
+    link = mock.Mock(
+        timing=mock.Mock(uplink=uplink), last_task_attempt=0, send_request=send_request
     )
+    host = mock.Mock(random=random.Random(0))
+    tasks = StageTasks(host, AttemptId(0, 0, 0), 0, replica_hash, CODECS, mock.Mock())
     shape = (4, CONFIG.model.sequence_length, CONFIG.model.hidden_size)
     payloads = CODECS.encode_outputs(torch.randn(shape, generator=torch.Generator().manual_seed(0)))
     work_items = [
@@ -77,7 +78,7 @@ def test_slow_uplink_sends_fewer_bytes_for_identical_results():
 def test_invalid_compressed_result_is_a_malformed_reply():
     tasks, work_items = run_both_passes(1e6, lambda _: Tensors([b"\xff", b"\xff"]))
     assert not work_items[0].results
-    tasks.pool.add_strike.assert_called_once()
+    tasks.pool.strikes.add_strike.assert_called_once()
     work_items[0].link.connection.close.assert_called_once()
 
 
@@ -89,8 +90,11 @@ def test_backward_result_waits_for_a_running_forward_inspection():
         await asyncio.sleep(0)
         calls.append(f"end {direction.name}")
 
-    shares = mock.Mock(tasks=mock.Mock(inspect_results=inspect_results))
-    flow = Flow(mock.Mock(), shares, *(mock.Mock() for _ in range(3)))
+    plan, inspection = (
+        mock.Mock(sample_ids=[], held_out_count=0),
+        mock.Mock(inspect_results=inspect_results),
+    )
+    flow = Flow(plan, mock.MagicMock(), inspection, *(mock.Mock() for _ in range(3)))
     work_items = [WorkItem(0, b"", b"", mock.Mock())]
 
     async def inspect_both_results() -> None:
@@ -118,11 +122,13 @@ def test_large_stage_copies_its_tables_once_and_off_the_event_loop(monkeypatch):
     replica = Replica(0, "", create_initial_weights(codecs.layout, seed=0))
     [tokens] = encode_tokens(np.arange(64)[None])
     work = WorkItem(0, tokens, tokens, mock.Mock())
-    work.results[Direction.FORWARD] = Result(0, codecs.encode_outputs(torch.ones(1, 64))[0])
+    work.results[Direction.FORWARD] = Result(
+        0, b"", mock.Mock(), codecs.encode_outputs(torch.ones(1, 64))[0]
+    )
 
     async def inspect_result():
-        arguments = AttemptId(0, 0, 0), 0, replica, codecs, pool, config.verification
-        await StageTasks(host, *arguments).inspect_results(Direction.FORWARD, [work])
+        tasks = StageTasks(host, AttemptId(0, 0, 0), 0, "", codecs, pool)
+        await Inspection(tasks, replica).inspect_results(Direction.FORWARD, [work])
 
     asyncio.run(inspect_result())
     assert len(threads) == 2 and threading.current_thread() not in threads

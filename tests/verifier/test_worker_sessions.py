@@ -10,11 +10,14 @@ from stagewise.protocol.worker import LinkSample, MeasureLink, ShareLimit
 from stagewise.storage.blobs import BlobStore
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.admission import MAX_SESSION_BURST_COUNT, MAX_SESSIONS_PER_SECOND
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind
+from stagewise.verifier.audits.probes import Probes
 from stagewise.verifier.scheduling.replica_feed import ReplicaFeed
-from stagewise.verifier.scheduling.workers import StageWorkers
+from stagewise.verifier.scheduling.timing import (
+    RequestCost,
+    RequestKind,
+)
 from stagewise.verifier.stage import Stage
+from stagewise.verifier.workers import StageWorkers
 from stagewise.worker.node import run_worker
 from stagewise.worker.session import Session
 from tests.verifier.test_scheduling import create_harness
@@ -80,7 +83,7 @@ def test_downlink_is_measured_after_a_reconnection_without_a_download(sessions):
         run_for_seconds(harness, 10)
         sessions.pop()[1].connection.close("reconnect")
         run_for_seconds(harness, 10)
-    assert sessions[3][1].downlink == pytest.approx(1e5, rel=0.2)
+    assert sessions[3][1].timing.downlink == pytest.approx(1e5, rel=0.2)
 
 
 def test_draining_worker_answers_its_audits_and_gets_no_failure(sessions, monkeypatch):
@@ -92,7 +95,9 @@ def test_draining_worker_answers_its_audits_and_gets_no_failure(sessions, monkey
 
     async def drain_during_audit():
         link.is_draining = True
-        return await link.send_request(MeasureLink(0), LinkSample, RequestCost(RequestKind.AUDIT))
+        return await link.send_request(
+            MeasureLink(0), LinkSample, RequestCost(RequestKind.AUDIT), has_deadline=True
+        )
 
     with create_harness(2) as harness:
         harness.run_steps(1)
@@ -136,9 +141,9 @@ def test_overdue_attempt_is_a_stall_without_a_known_cause(monkeypatch):
     assert "waits for the uploads and audits at stages 0, 1" in status.stalls[0].cause
 
 
-def test_exception_in_a_shadow_share_ends_only_that_share(sessions, monkeypatch):
+def test_exception_in_a_probe_ends_only_that_probe(sessions, monkeypatch):
     reports = []
-    monkeypatch.setattr(ShadowShares, "run_share", mock.AsyncMock(side_effect=KeyError))
+    monkeypatch.setattr(Probes, "_test_worker", mock.AsyncMock(side_effect=KeyError))
     with create_harness(4) as harness:
         monkeypatch.setattr(harness.cluster.world.loop, "call_exception_handler", reports.append)
         harness.add_attacks(["withhold,stage=0"])

@@ -107,8 +107,8 @@ class WorkerPool:
         prompt = self.select_prompt_links(live)
         member_count = max(self.member_count, len(prompt))
         self.quorum = compute_quorum(member_count, len(self.links), self.config.verification)
-        self.selection = self.selector.select_contributors(live, prompt)
         self.capacity.depth = len(self._attempts) + 1
+        self.selection = self.selector.select_contributors(live, prompt, self.capacity.depth)
         links, starved_ids = self.selection
         if timings := [link.timing for key, link in links.items() if key not in starved_ids]:
             self.capacity.set_upload_budget(timings, self.selector.compute_free_seconds())

@@ -82,14 +82,20 @@ class Selector:
             link for link in links if states[link] is not State.UNVERIFIED and link not in excluded
         ]
 
-    def select_contributors(self, live: list[WorkerLink], prompt: list[WorkerLink]) -> Selection:
+    def select_contributors(
+        self, live: list[WorkerLink], prompt: list[WorkerLink], depth: int
+    ) -> Selection:
+        """`depth` is the number of open attempts, with the next one."""
         # An unverified worker is better than none: its results are checked like any other.
-        if not (candidates := self.select_reliable_links(prompt) or prompt):
+        without_strike = [
+            link for link in prompt if not self._detector.count_strikes(link.worker_id)
+        ]
+        if not (candidates := self.select_reliable_links(prompt) or without_strike or prompt):
             return Selection({})
         candidates = self._select_within_ratio(candidates, live, MAX_DURATION_RATIO) or candidates
         worker_count = len(prompt) + sum(link.is_overdue for link in live)
         min_count = math.ceil(self._config.scheduling.participation * worker_count)
-        selected = self._select_fastest_links(candidates, min_count)
+        selected = self._select_fastest_links(candidates, min_count, alternates=depth > 1)
         selected = self._cover_microbatches(selected, candidates, prompt)
         starved = [link for link in self._select_starved_links(live) if link not in selected]
         links = {link.worker_id: link for link in (*selected, *starved)}
@@ -119,14 +125,16 @@ class Selector:
         limit = max_ratio * median + self._config.scheduling.task_timeout_seconds
         return [link for link in links if seconds[link] <= limit]
 
-    def _select_fastest_links(self, links: list[WorkerLink], min_count: int) -> list[WorkerLink]:
+    def _select_fastest_links(
+        self, links: list[WorkerLink], min_count: int, alternates: bool
+    ) -> list[WorkerLink]:
         """Slow uplinks cannot carry an upload in each of several open attempts, and alternate."""
         seconds = {link: self._predict_upload_seconds(link) for link in links}
         links = sorted(links, key=seconds.__getitem__)
         slowest_seconds = seconds[links[: max(1, min_count)][-1]]
         limit = max(SELECTION_SLACK * slowest_seconds, self.compute_free_seconds())
         count = sum(item <= limit for item in seconds.values())
-        margin = round(ROTATION_FRACTION * count) * (self._config.training.max_steps_in_flight > 1)
+        margin = round(ROTATION_FRACTION * count) * alternates
         # Alternation halves the load.
         usable = [link for link in links if seconds[link] <= 2 * seconds[links[count - 1]]]
         alternating = usable[count - margin : count + margin]

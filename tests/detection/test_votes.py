@@ -1,0 +1,92 @@
+"""Votes on digests. Each character is one worker's digest, and the first is the claimant's."""
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stagewise.config import VerificationConfig
+from stagewise.detection.auditor_count import compute_auditor_count, compute_collusion_probability
+from stagewise.detection.membership import compute_quorum
+from stagewise.detection.violators import Violators
+from stagewise.detection.votes import Vote
+
+
+def create_vote(digests, member_count, violator_ids=(), is_violation=False):
+    quorum = compute_quorum(member_count, member_count, VerificationConfig())
+    by_worker = {index: item.encode() for index, item in enumerate(digests)}
+    return Vote(0, by_worker, min(4, quorum.size - 1), quorum, violator_ids, is_violation)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "missing_count", "is_confirmed", "outvoted_ids"),
+    [
+        pytest.param(("aaaaa", 30), 0, True, (), id="four_auditors"),
+        pytest.param(("aaaa", 30), 1, False, (), id="silence_confirms_nothing"),
+        pytest.param(("aaaaab", 30), 6, False, (), id="one_contradiction_needs_a_quorum"),
+        pytest.param(("abbbb", 9), 0, False, (0,), id="wrong_claim"),
+        pytest.param(("abaaac", 9), 0, True, (1, 5), id="wrong_reviews"),
+        pytest.param(("abbb", 9), 1, False, (), id="a_third_outvotes_nobody"),
+        pytest.param(("abbaa", 5), 1, True, (), id="rival_quorums"),
+        pytest.param(("abba", 4), 2, False, (), id="tie"),
+        pytest.param(("abbb", 4, {1, 2, 3}), 1, False, (), id="violators_blame_nobody"),
+        pytest.param(("aaab", 4, {0, 1, 2}), 1, False, (), id="violators_overrule_nobody"),
+        pytest.param(("aaab", 4, {0, 1, 2, 3}), 2, True, (), id="all_are_violators"),
+        pytest.param(("aaabb", 5, {0, 1, 2}), 0, False, (0, 1, 2), id="outvoted_violators"),
+        pytest.param(("aaab", 4, (), True), 1, True, (), id="reproduced_violation"),
+        pytest.param(("ab", 2), 2, False, (), id="stage_of_two"),
+        pytest.param(("ab", 2, (), True), 1, False, (0,), id="violation_in_a_stage_of_two"),
+        pytest.param(("ab", 3, (), True), 1, False, (), id="violation_with_an_absent_peer"),
+    ],
+)
+def test_decision(arguments, missing_count, is_confirmed, outvoted_ids):
+    vote = create_vote(*arguments)
+    assert vote.count_missing_digests() == missing_count
+    assert vote.decide_claim() == (is_confirmed, frozenset(outvoted_ids))
+
+
+@settings(derandomize=True, deadline=None, max_examples=500)
+@given(st.data(), st.integers(3, 20), st.booleans())
+def test_p7_hostile_third_outvotes_no_honest_worker_and_overrules_none(data, count, is_violation):
+    hostile_ids = data.draw(st.sets(st.integers(0, count - 1), max_size=count // 3))
+    digests = [
+        data.draw(st.sampled_from("hxy")) if key in hostile_ids else "h" for key in range(count)
+    ]
+    digests = digests[: data.draw(st.integers(1, count))]
+    violator_ids = data.draw(st.sets(st.integers(0, count - 1)))
+    decision = create_vote(digests, count, violator_ids, is_violation).decide_claim()
+    assert all(digests[worker_id] != "h" for worker_id in decision.outvoted_ids)
+    assert not decision.is_confirmed or digests[0] == "h" or "h" not in digests
+
+
+@pytest.mark.parametrize(
+    ("setting", "candidate_count", "expected_count"),
+    [(4, 29, 4), (4, 21, 5), (4, 14, 7), (4, 9, 10), (2, 29, 2), (1, 29, 1), ("quorum", 29, 10)],
+)
+def test_auditor_count_rises_as_honest_workers_leave_the_draw(
+    setting, candidate_count, expected_count
+):
+    config = VerificationConfig(auditor_count=setting)
+    assert compute_auditor_count(config, 11, candidate_count) == expected_count
+
+
+def test_collusion_probability_is_that_of_a_draw_without_replacement():
+    assert compute_collusion_probability(2, 10, 29) == pytest.approx(9 / 29 * 8 / 28)
+    assert compute_collusion_probability(4, 4, 29) == 0
+
+
+def test_violations_count_if_they_are_most_of_a_share_until_a_commit():
+    violators = Violators()
+    for worker_id, attempt_number, result_count in ((0, 5, 3), (1, 5, 4), (2, 7, 2)):
+        violators.add_violations(worker_id, attempt_number, {10, 11}, result_count)
+    violators.record_refusal(5, tainted=())
+    assert [key in violators for key in range(3)] == [True, False, True]
+    violators.record_commit(6)
+    assert [key in violators for key in range(3)] == [False, False, True]
+
+
+def test_p7_violations_of_tainted_microbatches_stop_counting():
+    violators = Violators()
+    violators.add_violations(0, 5, {10, 11}, 3)
+    assert 0 in violators
+    violators.record_refusal(5, tainted=[10])
+    assert 0 not in violators
