@@ -129,7 +129,7 @@ def test_p4_attacker_that_withholds_every_backward_pass_is_evicted():
     assert_evicted_without_damage(run_attacks(["unchecked_scale,count=2"]))
 
 
-@pytest.mark.parametrize("attack", ["round_exhaustion,workers_per_round=1", "withheld_claims"])
+@pytest.mark.parametrize("attack", ["round_exhaustion,workers_per_round=1", "withheld_upload"])
 def test_p9_rejected_uploads_refuse_no_step(attack):
     result = run_attacks([f"{attack},count=6"], attempt_limit=10)
     assert (result.step_count, result.corrupted_count) == (result.attempt_count, 0)

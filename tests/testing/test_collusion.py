@@ -7,7 +7,6 @@ import pytest
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection import membership
 from stagewise.protocol.status import EvictWorker
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.verifier.scheduling.selection import Selector
 from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness

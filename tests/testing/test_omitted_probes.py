@@ -8,7 +8,6 @@ import pytest
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.state import decode_state
 from stagewise.detection.worker_states import PROBATION_ATTEMPTS, Outcome
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
 from stagewise.transport.link import LinkProfile

@@ -4,11 +4,10 @@ import statistics
 from collections import Counter
 
 import pytest
-from stagewise.verifier.attempt.shadow_shares import ShadowShares
 
+from stagewise.adversaries.base import WithheldResultError
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.worker_states import Outcome
-from stagewise.testing.adversaries.base import WithheldResultError
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case, create_gross_mixture
 from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.audits.probes import Probes

@@ -4,9 +4,9 @@ from unittest import mock
 
 import pytest
 
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.trusted import Direction
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.attempt.inspection import MAX_MAGNITUDES, Inspection

@@ -1,7 +1,7 @@
 """A slow device must be able to pass the probe that follows its strike."""
 
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.protocol.worker import Backward, Forward, Upload
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.verifier.scheduling.pool import FAIRNESS_PERIOD_ATTEMPTS
 from tests.verifier.test_scheduling import create_harness, delay_replies
 
