@@ -3,6 +3,7 @@
 import math
 import threading
 
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.protocol.worker import Tensors
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.state import decode_state
 from stagewise.detection.worker_record import WorkerRecord, decode_record
 from stagewise.protocol.records import Strikes

@@ -1,7 +1,6 @@
 """P6: what the verifier's own checks stop if every worker of a stage is hostile."""
 
 import pytest
-from stagewise.verifier.attempt.tasks import StageTasks
 
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.hand_offs.known_answers import TOKEN_MAGNITUDE

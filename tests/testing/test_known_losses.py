@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from stagewise.verifier.attempt.tasks import StageTasks
 
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.hand_offs.known_answers import TOKEN_MAGNITUDE
