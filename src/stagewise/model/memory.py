@@ -23,7 +23,7 @@ def estimate_saved_bytes(layout: StageLayout) -> int:
 
 
 def estimate_pass_bytes(layout: StageLayout) -> int:
-    """Return the peak of an unsaved microbatch: its activations and one block's temporaries."""
+    """Return an unsaved microbatch's activations, and the temporaries of a fused back end."""
     model, token_count = layout.model, layout.model.sequence_length
     layer_width = 8 * model.hidden_size + 3 * model.intermediate_size
     value_count = (len(layout.layer_indices) + 2) * layer_width * token_count
