@@ -29,6 +29,8 @@ _X86_INSTRUCTIONS = (
 _REGISTER_LANE_COUNT, _INSTRUCTION = next(
     (row[1:] for row in _X86_INSTRUCTIONS if row[0] in CPU_FEATURES), (LANE_COUNT, "")
 )
+# x86 broadcasts a pair of levels as one word. ARM multiplies by each level where it is loaded.
+_PAIR = ir.VectorType(cgutils.int32_t, 1) if _INSTRUCTION else ir.VectorType(ir.IntType(16), 2)
 # The sums of a tile fill half of the vector registers.
 TILE_ROW_COUNT, TILE_PANEL_COUNT = (8, 2) if "+avx512bw" in CPU_FEATURES else (4, 1)
 TILE_WIDTH = TILE_PANEL_COUNT * LANE_COUNT
@@ -99,8 +101,8 @@ def _emit_sums(
             emit_prefetch(builder, builder.inttoptr(prefetched, cgutils.voidptr_t))
         registers = [load_words(panel, lane, register_type) for panel in panels for lane in lanes]
         for row, row_slots in enumerate(slots):
-            word = load_words(left, row, ir.VectorType(cgutils.int32_t, 1))
-            words = emit_shuffle(builder, word, word, [0] * _REGISTER_LANE_COUNT)
+            pair = load_words(left, row, _PAIR)
+            words = emit_shuffle(builder, pair, pair, [*range(_PAIR.count)] * _REGISTER_LANE_COUNT)
             for slot, register in zip(itertools.chain(*row_slots), registers, strict=True):
                 sums = _emit_register_products(builder, builder.load(slot), words, register)
                 builder.store(sums, slot)
