@@ -96,7 +96,7 @@ def test_large_stage_gives_the_same_results_within_its_memory(
             executors.add(executor)
             offloaded.discard(executor)
             flat_count = len(tensors) + sum(item.has_sum_on_device() for item in executors)
-            used_bytes.append((4 * flat_count + 2 * len(prepared)) * LAYOUT.parameter_count)
+            used_bytes.append(4 * (flat_count + len(prepared)) * LAYOUT.parameter_count)
         return result
 
     start_host_copy = replicas.start_host_copy

@@ -90,7 +90,7 @@ def measure_stage(options: argparse.Namespace, stage_index: int) -> Iterator[dic
         "estimated_gb": round(estimate_device_bytes(layout) / 1e9, 2),
     }
     steps = create_steps(StageCodecs(layout, config.compression))
-    for spare_bytes in (0, measure_spare_bytes(executor)):
+    for spare_bytes in (0, measure_spare_bytes(executor, usable_host_bytes=0)):
         engine = Engine(layout, config.compression, executor, spare_bytes=spare_bytes)
         gc.collect()
         if device.type == "cuda":

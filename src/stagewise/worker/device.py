@@ -16,7 +16,11 @@ from stagewise.numerics.devices import set_current_device
 from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
 from stagewise.worker.errors import DEVICE_REMEDY, MEMORY_REMEDY, WorkerError
 from stagewise.worker.health import is_out_of_memory
-from stagewise.worker.memory import estimate_device_bytes, estimate_host_bytes
+from stagewise.worker.memory import (
+    estimate_cpu_spare_bytes,
+    estimate_device_bytes,
+    estimate_host_bytes,
+)
 from stagewise.worker.self_test import SeededTask
 
 logger = logging.getLogger(__name__)
@@ -84,10 +88,10 @@ def _select_correct_executor(layout: StageLayout, device: torch.device) -> Stage
     return executor
 
 
-def measure_spare_bytes(executor: StageExecutor) -> int:
+def measure_spare_bytes(executor: StageExecutor, usable_host_bytes: int) -> int:
     """Return the memory beyond `estimate_device_bytes` in which the worker may cache weights."""
     if executor.device.type != "cuda":
-        return 4 * executor.layout.parameter_count
+        return estimate_cpu_spare_bytes(executor.layout, usable_host_bytes)
     return max(0, _measure_free_bytes(executor.device) - estimate_device_bytes(executor.layout))
 
 

@@ -221,8 +221,7 @@ class Engine:
         self, tasks: Sequence[Forward | Backward], results: list[bytes]
     ) -> list[Tensors]:
         if self._strike_count:
-            self._run_self_test(None)
-            _compare_digests(list(map(compute_digest, results)), self._repeat_tasks(tasks))
+            self._verify_results(tasks, list(map(compute_digest, results)))
         remaining = iter(results)
         return [
             format_results(
@@ -236,15 +235,19 @@ class Engine:
         upload = attempt.compute_upload(request)
         digest = compute_digest(upload)
         if self._strike_count:
-            self._run_self_test(request.upload_format)
-            _compare_digests([digest], self._repeat_tasks([request]))
+            self._verify_results([request], [digest])
         return attempt.start_upload(request, upload, digest)
 
-    def _repeat_tasks(self, tasks: Sequence[Forward | Backward | Upload]) -> list[bytes]:
+    def _verify_results(
+        self, tasks: Sequence[Forward | Backward | Upload], digests: list[bytes]
+    ) -> None:
+        self._run_self_test(getattr(tasks[0], "upload_format", None))
         attempt, repetition = self._get_attempt(tasks[0].attempt), self._create_repetition()
         is_summing = isinstance(tasks[0], Upload)
         self._load_weights(repetition.executor, attempt.replica_hash, is_summing, is_second=True)
-        return attempt.repeat_tasks(repetition, tasks)
+        self._compare_digests(
+            digests, attempt.repeat_tasks(repetition, tasks), attempt.replica_hash
+        )
 
     def _run_audit(self, request: Audit) -> Digests:
         is_summed, is_open = request.summed_count is not None, False
@@ -253,7 +256,8 @@ class Engine:
             digests = self._repeat_audit(first, request, is_second=False)
             if self._strike_count:
                 self._run_self_test(request.upload_format)
-                _compare_digests(digests, self._repeat_audit(others[0], request, is_second=True))
+                repeated = self._repeat_audit(others[0], request, is_second=True)
+                self._compare_digests(digests, repeated, request.replica_hash)
             is_open = request.upload_format is None
         finally:
             if is_summed and not is_open:
@@ -290,6 +294,12 @@ class Engine:
     def _run_self_test(self, upload_format: UploadFormat | None) -> None:
         self.counter.pass_count += SELF_TEST_PASS_COUNT
         self._self_test.check_device(self._executor, upload_format)
+
+    def _compare_digests(self, first: list[bytes], second: list[bytes], replica_hash: str) -> None:
+        if first != second:
+            raise DeviceFaultError("two computations of a result differ")
+        if not self._replicas.is_second_copy_unchanged(replica_hash):
+            raise DeviceFaultError("the prepared weights have changed in memory")
 
     def _select_reference_backend(self) -> None:
         """It lasts until the process ends. Saved tensors of the other back end are unusable."""
@@ -349,8 +359,3 @@ class Engine:
         yield from (attempt.executor for attempt in self._attempts.values())
         if self._audit_sum is not None:
             yield from (repetition.executor for repetition in self._audit_sum.repetitions)
-
-
-def _compare_digests(first: list[bytes], second: list[bytes]) -> None:
-    if first != second:
-        raise DeviceFaultError("two computations of a result differ")

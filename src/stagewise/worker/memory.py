@@ -17,8 +17,10 @@ HOST_BYTES_PER_PARAMETER = 16
 """In float32: the replica that is hashed, and three more partial sums."""
 
 
-def estimate_prepared_bytes(layout: StageLayout) -> int:
-    """A matrix is quantized to 2 bytes a value, and the embedding is copied."""
+def estimate_prepared_bytes(layout: StageLayout, has_device_memory: bool = True) -> int:
+    """A matrix has 2 bytes a value, on a CPU in two layouts. The embedding is copied."""
+    if not has_device_memory:
+        return 4 * layout.parameter_count
     return 2 * (layout.parameter_count + layout.is_first * layout.sizes[0])
 
 
@@ -44,16 +46,28 @@ def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
     upload_bytes = layout.parameter_count
     if not has_device_memory:
         flat_bytes = HOST_BYTES_PER_PARAMETER * layout.parameter_count
-        return flat_bytes + estimate_device_bytes(layout) + upload_bytes
+        device_bytes = estimate_device_bytes(layout) + _estimate_second_layout_bytes(layout)
+        return flat_bytes + device_bytes + upload_bytes
     # The replica, and each attempt's offloaded sum. PyTorch rounds a pinned buffer up.
     buffer_bytes = 1 << (4 * layout.parameter_count - 1).bit_length()
     return (1 + PLANNED_ATTEMPT_COUNT) * buffer_bytes + upload_bytes
 
 
+def estimate_cpu_spare_bytes(layout: StageLayout, usable_bytes: int) -> int:
+    """Return what a worker without a GPU may add to `estimate_cache_bytes`."""
+    remaining_bytes = max(0, usable_bytes - estimate_host_bytes(layout, has_device_memory=False))
+    return _estimate_second_layout_bytes(layout) + remaining_bytes // 4
+
+
+def _estimate_second_layout_bytes(layout: StageLayout) -> int:
+    cpu_bytes = estimate_prepared_bytes(layout, has_device_memory=False)
+    return MIN_PREPARED_COUNT * (cpu_bytes - estimate_prepared_bytes(layout))
+
+
 def estimate_max_share_size(layout: StageLayout, has_device_memory: bool, usable_bytes: int) -> int:
     """Return the microbatches of one attempt whose arguments fit in half the remaining memory.
 
-    The other half holds their payloads.
+    The other half holds their payloads, and any cached weights.
     """
     free_bytes = (usable_bytes - estimate_host_bytes(layout, has_device_memory)) // 2
     return max(1, free_bytes // estimate_share_bytes(layout, 1))

@@ -136,7 +136,7 @@ async def _create_engine(
     def construct_engine() -> Engine:
         executor = create_executor(layout)
         size = estimate_max_share_size(layout, executor.device.type == "cuda", usable_bytes)
-        limits = min(size, MAX_SHARE_SIZE), measure_spare_bytes(executor)
+        limits = min(size, MAX_SHARE_SIZE), measure_spare_bytes(executor, usable_bytes)
         return engine_class(layout, admission.compression, executor, *limits)
 
     engine = await host.run_blocking(construct_engine)

@@ -7,14 +7,17 @@ first request after the hash is known.
 """
 
 import math
+import weakref
 from concurrent.futures import wait
 from dataclasses import dataclass
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.model.executor import StageExecutor
+from stagewise.model.layout import StageLayout
 from stagewise.model.passes import PreparedWeights
 from stagewise.numerics.devices import copy_to_host, start_host_copy
 from stagewise.numerics.parallel import run_in_background
@@ -24,6 +27,9 @@ from stagewise.worker.costs import ENCODING_PASS_COUNT, PREPARATION_PASS_COUNT, 
 from stagewise.worker.memory import estimate_prepared_bytes
 
 MIN_LARGE_REPLICA_BYTES = 1 << 27
+_INTEGER_TYPES = {
+    item.itemsize: item for item in (torch.int8, torch.int16, torch.int32, torch.int64)
+}
 
 
 @dataclass(eq=False)
@@ -51,6 +57,16 @@ class _HashCheck:
         self.actual_hash = run_in_background(lambda: hash_weights(host_copy.result()))
 
 
+def _compute_checksums(item: object) -> object:
+    """Replace each array in nested tuples by the sum of its bit patterns, taken on its device."""
+    if isinstance(item, tuple):
+        return tuple(map(_compute_checksums, item))
+    if isinstance(item, Tensor | np.ndarray):
+        integer_type = _INTEGER_TYPES[item.itemsize]
+        return int(torch.as_tensor(item).view(integer_type).sum(dtype=integer_type))
+    return item
+
+
 class ReplicaStore:
     """It outlives connections, and so does an interrupted download.
 
@@ -66,6 +82,7 @@ class ReplicaStore:
         """Newest first."""
         self._prepared: dict[tuple[_Version, bool], PreparedWeights] = {}
         """By version and `is_second`, the least recently used first."""
+        self._checksums = weakref.WeakKeyDictionary[PreparedWeights, object]()
         self._check: _HashCheck | None = None
         """Of the newest version."""
         self._delta_parts = bytearray()
@@ -85,7 +102,7 @@ class ReplicaStore:
         """
         if self._check is not None and self._check.actual_hash.done():
             self._finish_check()
-        version, size = self._find_version(replica_hash), estimate_prepared_bytes(executor.layout)
+        version, size = self._find_version(replica_hash), self._estimate_bytes(executor.layout)
         weights, values = self._prepared.pop((version, is_second), None), version.values
         self._release_beyond(self.max_cache_bytes - size)
         if weights is None:
@@ -93,9 +110,15 @@ class ReplicaStore:
             self._counter.pass_count += PREPARATION_PASS_COUNT + ENCODING_PASS_COUNT * is_second
             weights = executor.prepare_weights(values)
             if is_second:
+                self._checksums[weights] = _compute_checksums(tuple(weights.values.values()))
                 self._compare_hashes(hash_weights(copy_to_host(values)), replica_hash)
         self._prepared[version, is_second] = weights
         return weights
+
+    def is_second_copy_unchanged(self, replica_hash: str) -> bool:
+        """Call it directly after the computation on that result of `prepare_weights`."""
+        weights = self._prepared[self._find_version(replica_hash), True]
+        return _compute_checksums(tuple(weights.values.values())) == self._checksums[weights]
 
     def discard_prepared_weights(self) -> None:
         self._prepared = {}
@@ -162,11 +185,14 @@ class ReplicaStore:
         assert base.values is not None
         return self._codec.apply_deltas(base.values, deltas) if deltas else base.values
 
+    def _estimate_bytes(self, layout: StageLayout) -> int:
+        return estimate_prepared_bytes(layout, has_device_memory=self._device.type != "cpu")
+
     def _release_beyond(self, max_bytes: float) -> None:
         """Release the newest tensor first, and then the least recently used prepared weights."""
         if max_bytes == math.inf:
             return
-        sizes = [estimate_prepared_bytes(item.layout) for item in self._prepared.values()]
+        sizes = [self._estimate_bytes(item.layout) for item in self._prepared.values()]
         if self._versions[0].source and sum(sizes) + self._codec.full_size > max_bytes:
             if self._check is not None:
                 wait([self._check.host_copy])

@@ -121,18 +121,26 @@ def _has_attack_started(history: History, name: str, evidence: Evidence) -> bool
 
 
 def _is_probe(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
-    """A probe has its stage's weights of an earlier attempt of the same epoch."""
-    if _is_contributor(history, task.node, attempt):
+    """A probe has earlier weights of its stage. A contributor gets one only on a new connection."""
+    if _is_contributor(history, task.node, attempt) and not _has_rejoined(history, task):
         return False
-    ends = (count for epoch, count in history.timeline.epoch_ends.items() if epoch < attempt.epoch)
-    numbers = range(max(ends, default=0), attempt.number)
-    earlier = (AttemptId(attempt.epoch, number, attempt.step) for number in numbers)
-    commits = [commit for item in earlier for commit in _find_base_commits(history, item)]
+    commits = [step.commit for step in history.timeline.all_steps if step.commit.attempt < attempt]
     indices = history.timeline.list_stages(task.node)
-    stages = (commit.stages[index] for commit in filter(None, commits) for index in indices)
-    return any(stage.replica_hash == task.replica_hash for stage in stages) or (
-        None in commits and _has_initial_weights(history, task)
-    )
+    hashes = {commit.stages[index].replica_hash for commit in commits for index in indices}
+    return task.replica_hash in hashes or _has_initial_weights(history, task)
+
+
+def _has_rejoined(history: History, task: TaskReceived) -> bool:
+    """Return whether the worker has joined between its other tasks of the attempt and `task`."""
+    events = [
+        event
+        for event in history.events
+        if event.node == task.node
+        and (isinstance(event, Joined) or getattr(event, "attempt", None) == task.attempt)
+    ]
+    earlier = events[: events.index(task)]
+    has_result = any(isinstance(event, ResultSent) for event in earlier)
+    return has_result and isinstance(earlier[-1], Joined)
 
 
 def _has_initial_weights(history: History, task: TaskReceived) -> bool:
