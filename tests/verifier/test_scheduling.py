@@ -13,7 +13,7 @@ from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.simulator.loop import get_current_process
 from stagewise.transport.link import LinkProfile
-from stagewise.verifier.attempt.reduction import REDO_WORKER_COUNT
+from stagewise.verifier.attempt.uploads import REDO_WORKER_COUNT
 from stagewise.verifier.audits.probes import Probes
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.selection import FAIRNESS_PERIOD_ATTEMPTS
