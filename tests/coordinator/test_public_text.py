@@ -2,9 +2,12 @@ import json
 import urllib.request
 
 import pytest
+from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
-from stagewise.coordinator.public_text import hide_private_text
+from stagewise.coordinator.public_text import create_public_status, hide_private_text
+from stagewise.protocol.records import OPERATOR_CHECK
+from tests.dashboard.statuses import EVIDENCE, create_status
 from tests.deployment.machines import Machines, wait_until
 
 CLUSTER = ClusterConfig(
@@ -25,6 +28,27 @@ def test_secret_is_hidden(secret):
     assert hide_private_text(f"verifier-1 at {secret} failed", CLUSTER) == (
         "verifier-1 at [hidden] failed"
     )
+
+
+@pytest.mark.parametrize(
+    "secret",
+    [
+        "192.0.2.7",
+        "2001:db8::7",
+        "/srv/log",
+        "~/log",
+        "runs/log",
+        "C:\\log",
+        "a@b",
+        "pc.example.com",
+    ],
+)
+def test_reason_of_an_eviction_is_filtered(secret):
+    status = create_status()
+    evidence = replace(EVIDENCE, check=OPERATOR_CHECK, detail=f"2.5 times slower, see {secret}")
+    status = replace(status, workers=(replace(status.workers[0], evidence=evidence),))
+    (worker,) = create_public_status(status, CLUSTER).workers
+    assert worker.evidence.detail == "2.5 times slower, see [hidden]"
 
 
 def test_ordinary_cause_is_unchanged():

@@ -3,7 +3,17 @@ from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.status import create_run_status, estimate_max_attempt_seconds
-from stagewise.protocol.records import Pause, Rebalance, Rollback, Unpinning, WorkerMove
+from stagewise.dashboard.metrics import render_metrics
+from stagewise.protocol.records import (
+    Eviction,
+    EvictionDecision,
+    Pause,
+    Rebalance,
+    Rollback,
+    Unpinning,
+    WorkerMove,
+)
+from tests.dashboard.statuses import EVIDENCE
 from tests.storage.records import create_commit, create_first_records, create_state
 
 
@@ -39,6 +49,30 @@ def test_counts_after_a_move_and_a_rollback():
     for record in (Unpinning((0,)), Rebalance((WorkerMove(0, 1, b""),)), Rollback(1, 0.0)):
         state.apply(record)
     status = create_run_status(state, RunConfig(), "paused", 0)
-    assert [stage.audit_count for stage in status.stages] == [21, 0]
+    assert [stage.audit_count for stage in status.stages] == [7, 0]
+    assert [stage.discarded_audit_count for stage in status.stages] == [14, 0]
+    assert b'stagewise_audits_total{stage="0"} 21.0' in render_metrics(status, {})
     worker = status.workers[0]
     assert (worker.accepted_microbatch_count, worker.audited_microbatch_count) == (5, 7)
+
+
+def test_status_after_a_long_rollback_describes_the_surviving_steps():
+    state = create_state(create_first_records(checkpoint_interval_steps=100))
+    for step in range(350):
+        state.apply(create_commit(state, unix_time=2 * step, loss=float(step)))
+    state.apply(Eviction((EvictionDecision(0, EVIDENCE),)))
+    state.apply(Rollback(100, 700))
+    state.apply(Eviction((EvictionDecision(1, EVIDENCE),)))
+    status = create_run_status(state, RunConfig(), "paused", 700)
+    assert (status.recent_steps[-1].loss, status.remaining_seconds) == (99, 2 * 900)
+    assert [worker.is_evicted_step_discarded for worker in status.workers[:2]] == [True, False]
+    assert create_run_status(state, RunConfig(), "stalled", 700).remaining_seconds is None
+
+
+def test_step_time_omits_the_steps_of_a_short_rollback():
+    state = create_state(create_first_records(checkpoint_interval_steps=2))
+    for unix_time in (0, 10, 20, 30):
+        if unix_time == 30:
+            state.apply(Rollback(2, 20))
+        state.apply(create_commit(state, unix_time=unix_time))
+    assert create_run_status(state, RunConfig(), "training", 30).step_seconds == 10

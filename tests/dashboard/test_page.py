@@ -6,36 +6,18 @@ import math
 
 import msgspec
 import pytest
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 
 from stagewise.dashboard.history import LossCurve, LossPoint
 from stagewise.dashboard.server import serve_dashboard
+from stagewise.protocol.records import Validation
 from stagewise.protocol.status import Stall
+from tests.dashboard.browser import PHONE, needs_chromium, open_page
 from tests.dashboard.statuses import EVIDENCE, create_status
-from tests.programs import CHROMIUM
 
-LOOPBACK_ONLY = ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
 MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>'
 
-pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="chromium is not installed")
-expect.set_options(timeout=60_000)
-
-
-@contextlib.asynccontextmanager
-async def open_page(url):
-    """Fails on a script error, a malformed chart, or a request to another origin."""
-    errors, request_urls = [], []
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(executable_path=CHROMIUM, args=LOOPBACK_ONLY)
-        page = await browser.new_page()
-        page.on("pageerror", lambda error: errors.append(str(error)))
-        page.on("console", lambda message: errors.append(message.text))
-        page.on("request", lambda request: request_urls.append(request.url))
-        await page.goto(url)
-        yield page
-        await browser.close()
-    assert [error for error in errors if "net::ERR_CONNECTION" not in error] == []
-    assert all(request_url.startswith(url) for request_url in request_urls)
+pytestmark = needs_chromium
 
 
 def test_page_shows_a_run_and_keeps_names_as_text():
@@ -53,8 +35,8 @@ def test_page_shows_a_run_and_keeps_names_as_text():
             await expect(page.locator("#summary")).to_contain_text("3.00e-4")
             await expect(page.locator("#summary")).to_contain_text("48 min")
             await expect(page.locator("#summary")).to_contain_text("Held-out loss2.750")
-            await expect(page.locator("#loss-chart .point")).to_have_count(2)
-            await expect(page.locator(".chart svg")).to_have_count(3)
+            await expect(page.locator("#held-out-chart circle")).to_have_count(2)
+            await expect(page.locator(".chart svg")).to_have_count(4)
             await expect(page.locator("#phase-legend")).to_contain_text("reduce 33%")
             await expect(page.locator("#evictions tr")).to_have_count(48)
             await expect(page.locator("#evictions")).to_contain_text(EVIDENCE.detail)
@@ -133,7 +115,129 @@ def test_page_of_a_paused_run_after_a_long_rollback():
         server = serve_dashboard(lambda: status, "127.0.0.1:0", lambda: curve)
         async with server as url, open_page(url) as page:
             await expect(page.locator("#run-details")).to_contain_text("351 steps rolled back")
-            await expect(page.locator("#loss-chart .point").first).to_contain_text("held-out loss")
+            await expect(page.locator("#loss-chart-readout")).to_contain_text(
+                "Step 49: training loss 3"
+            )
+            await expect(page.locator("#held-out-chart-readout")).to_contain_text("held-out loss")
             await expect(page.locator("#worker-legend")).not_to_contain_text("training")
+
+    asyncio.run(check_page())
+
+
+@contextlib.asynccontextmanager
+async def show_statuses(statuses, **options):
+    """Yield a page that follows the last item of `statuses`."""
+    server = serve_dashboard(lambda: statuses[-1], "127.0.0.1:0")
+    async with server as url, open_page(url, **options) as page:
+        await expect(page.locator("main")).to_be_visible()
+        yield page
+
+
+def replace_workers(status, changes_by_id):
+    workers = [
+        msgspec.structs.replace(worker, **changes_by_id.get(worker.worker_id, {}))
+        for worker in status.workers
+    ]
+    return msgspec.structs.replace(status, workers=tuple(workers))
+
+
+def test_failing_workers_are_distinct_and_the_filter_finds_them():
+    long_name = "w" * 64
+    changes = {
+        1: {"state": "unverified", "strike_count": 2, "idle_reason": "A result was wrong."},
+        2: {"state": "shadow", "strike_count": 0, "name": long_name},
+        9: {"is_evicted_step_discarded": True},
+    }
+
+    async def check_page():
+        async with show_statuses([replace_workers(create_status(), changes)], **PHONE) as page:
+            rows = page.locator("#volunteers tr")
+            await expect(rows).to_have_count(480)
+            await expect(page.get_by_text("rolled-back step")).to_have_count(1)
+            await page.get_by_role("button", name="1 with strikes").tap()
+            await expect(rows.locator(".state")).to_have_text(["unverifiedA result was wrong."])
+            await expect(rows.locator(".strike-count")).to_have_text("2")
+            for query, count in {"evict": 48, "Stage 1": 30, "stage 1 evict": 6, "www": 1}.items():
+                await page.locator("#worker-filter").fill(query)
+                await expect(rows.locator(".worker-id")).to_have_count(count)
+            await expect(rows).to_contain_text("spare")
+            name = rows.locator(".worker-name")
+            assert await name.evaluate("node => node.scrollWidth <= node.clientWidth")
+            assert await name.evaluate("node => node.getBoundingClientRect().right") < 390
+
+    asyncio.run(check_page())
+
+
+def test_phone_shows_a_small_fall_of_the_held_out_loss_and_the_tapped_value():
+    status = create_status(validations=(Validation(20, 1.447, 32), Validation(40, 1.439, 32)))
+
+    async def check_page():
+        async with show_statuses([status], **PHONE) as page:
+            first, last = await page.locator("#held-out-chart circle").all()
+            assert (await last.bounding_box())["y"] - (await first.bounding_box())["y"] > 100
+            await first.tap()
+            await page.wait_for_event("requestfinished")
+            readout = page.locator("#held-out-chart-readout")
+            await expect(readout).to_have_text("Step 20: held-out loss 1.447 on 32 samples")
+
+    asyncio.run(check_page())
+
+
+def test_selection_survives_changed_values_and_reordered_rows():
+    statuses = [create_status()]
+    select_text = "({firstChild: node}) => getSelection().setBaseAndExtent(node, 4, node, 11)"
+    cases = [("#run-details", "0123456"), ('#volunteers [data-key="7"] .worker-name', "nteer-7")]
+
+    async def check_page():
+        async with show_statuses(statuses) as page:
+            for index, (selector, expected_text) in enumerate(cases):
+                await page.locator(selector).evaluate(select_text)
+                changes = {7: {"accepted_microbatch_count": index * 10**9}}
+                statuses.append(replace_workers(create_status(60 + index), changes))
+                await expect(page.locator(".summary-value").first).to_have_text(str(60 + index))
+                assert await page.evaluate("getSelection().toString()") == expected_text
+
+    asyncio.run(check_page())
+
+
+def test_rollback_is_neither_a_stall_nor_an_outage():
+    status = create_status(
+        state="reloading", reload_cause="a rollback", stalls=(Stall(0, "loading"),)
+    )
+    last_step = msgspec.structs.replace(status.recent_steps[-1], unix_time=9e3, is_resumed=True)
+    status = msgspec.structs.replace(status, recent_steps=(*status.recent_steps[:-1], last_step))
+
+    async def check_page():
+        async with show_statuses([status]) as page:
+            await expect(page.locator("#notices strong")).to_have_text("Applying a rollback")
+            await expect(page.locator(".stalled")).to_have_count(0)
+            await expect(page.locator("#phase-legend")).to_contain_text("between attempts 16%")
+
+    asyncio.run(check_page())
+
+
+@pytest.mark.parametrize("color_scheme", ["light", "dark"])
+def test_badges_have_the_contrast_of_wcag_aa(color_scheme):
+    read_colors = """(badge, state) => {
+      badge.className = `badge ${state}`;
+      const context = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+      const [body, own] = [document.body, badge].map((node) => getComputedStyle(node));
+      return [body.backgroundColor, own.backgroundColor, own.color].map((color) => {
+        context.fillStyle = color;
+        context.fillRect(0, 0, 1, 1);
+        return [...context.getImageData(0, 0, 1, 1).data.slice(0, 3)];
+      });
+    }"""
+
+    def compute_luminance(color):
+        red, green, blue = (((value / 255 + 0.055) / 1.055) ** 2.4 for value in color)
+        return 0.2126 * red + 0.7152 * green + 0.0722 * blue
+
+    async def check_page():
+        async with show_statuses([create_status()], color_scheme=color_scheme) as page:
+            for state in ("training", "paused", "degraded", "stalled", "stopped"):
+                _, *colors = await page.locator("#run-state").evaluate(read_colors, state)
+                darker, lighter = sorted(map(compute_luminance, colors))
+                assert (lighter + 0.05) / (darker + 0.05) >= 4.5, state
 
     asyncio.run(check_page())

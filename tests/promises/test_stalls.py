@@ -174,7 +174,7 @@ def repair_stage_with_one_honest_worker(
 ) -> None:
     """No peer confirms that worker, so the stall lasts until the operator trusts it."""
     cluster.wait_until(
-        lambda status: find_worker(status, honest_name).state in ("active", "shadow")
+        lambda status: find_worker(status, honest_name).state in ("active", "shadow", "unverified")
     )
     status = cluster.wait_until(
         lambda status: "min_live_workers" in (status.stages[stage_index].stall_cause or "")

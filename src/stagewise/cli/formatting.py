@@ -6,6 +6,8 @@ from rich.console import Console
 from stagewise.protocol.eviction_text import describe_eviction
 from stagewise.protocol.status import RunStatus, Stall, WorkerStatus
 
+WAITING_STATES = ("starting", "reloading")
+"""The run states whose stalls are no faults."""
 KERNEL_NOTICE = "Loading the kernels. The first start compiles them, which can take a minute."
 
 
@@ -32,6 +34,8 @@ def format_eviction(worker: WorkerStatus) -> str:
     name = f"{worker.name}, " if worker.name else ""
     text = f"evicted worker {worker.worker_id} ({name}stage {worker.stage_index})"
     text += f" at step {worker.evicted_step}"
+    if worker.is_evicted_step_discarded:
+        text += " (a rolled-back step)"
     lines = describe_eviction(text, worker.evidence) if worker.evidence else (text,)
     return "\n  ".join(map(escape_text, lines))
 

@@ -10,7 +10,13 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from stagewise.cli.formatting import escape_text, format_eviction, format_goodput, format_stall
+from stagewise.cli.formatting import (
+    WAITING_STATES,
+    escape_text,
+    format_eviction,
+    format_goodput,
+    format_stall,
+)
 from stagewise.protocol.status import RunStatus, StepSummary
 
 SPARKLINE_BLOCKS = "▁▂▃▄▅▆▇█"
@@ -106,7 +112,8 @@ class ProgressDisplay:
             f"{len(self._evicted_ids)} workers evicted, "
             f"{status.refused_attempt_count} attempts refused",
         )
-        return Group(grid, *(Text(line, style="red") for line in _describe_stalls(status)))
+        style = "" if status.state in WAITING_STATES else "red"
+        return Group(grid, *(Text(line, style=style) for line in _describe_stalls(status)))
 
 
 def _format_step(step: StepSummary, status: RunStatus) -> str:

@@ -7,6 +7,7 @@ import msgspec
 from rich.table import Table
 
 from stagewise.cli.formatting import (
+    WAITING_STATES,
     create_console,
     escape_text,
     format_duration,
@@ -42,8 +43,9 @@ def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> N
     console = create_console()
     click.echo(_format_overview(status))
     print_pending_changes(status)
+    style = None if status.state in WAITING_STATES else "bold red"
     for stall in status.stalls:
-        console.print(f"{status.state}: {format_stall(stall)}", style="bold red", soft_wrap=True)
+        console.print(f"{status.state}: {format_stall(stall)}", style=style, soft_wrap=True)
     if status.state == "diverged":
         click.echo(DIVERGENCE_REMEDY)
     for warning in status.warnings:
@@ -65,9 +67,10 @@ def _format_overview(status: RunStatus) -> str:
     workers = ", ".join(f"{count} {state}" for state, count in sorted(state_counts.items()))
     bound = "" if status.is_current else "at least "
     degraded = ", degraded" if status.state == "training" and status.warnings else ""
+    cause = f" after {status.reload_cause}" if status.reload_cause else ""
     since = f", since {format_time(status.leader_unix_time)}" if status.leader_unix_time else ""
     rows = {
-        "run": f"{status.run_id}, {status.state}{degraded}",
+        "run": f"{status.run_id}, {status.state}{cause}{degraded}",
         "leader": f"{status.leader or 'none'}, epoch {status.epoch}{since}",
         "steps": f"{bound}{status.committed_step_count} of {status.target_step_count} committed, "
         f"{status.refused_attempt_count} attempts refused",
@@ -125,15 +128,21 @@ def _create_stage_table(status: RunStatus) -> Table:
 def _format_workers(status: RunStatus) -> str:
     """Format plain rows, because a rich table of 2,048 rows takes longer than the whole command."""
     lines = [
-        f"{'worker':>7} {'stage':>6}  {'state':<12} {'steps':>6} "
+        f"{'worker':>7} {'stage':>6}  {'state':<12} {'strikes':>7} {'steps':>6} "
         f"{'accepted':>10} {'audited':>10} {'Mbit/s up':>10}  name"
     ]
     for worker in status.workers:
         rate = worker.uplink_bits_per_second
         uplink = "-" if rate is None else f"{rate / 1e6:.1f}"
+        strikes = "-" if worker.strike_count is None else worker.strike_count
         lines.append(
-            f"{worker.worker_id:>7} {worker.stage_index:>6}  {worker.state:<12} "
+            f"{worker.worker_id:>7} {worker.stage_index:>6}  {worker.state:<12} {strikes:>7} "
             f"{worker.committed_step_count:>6} {worker.accepted_microbatch_count:>10} "
             f"{worker.audited_microbatch_count:>10} {uplink:>10}  {escape_text(worker.name)}"
         )
+    lines += [
+        f"worker {worker.worker_id} has no work. {worker.idle_reason}"
+        for worker in status.workers
+        if worker.state == "unverified"
+    ]
     return "\n".join(lines)

@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
+from stagewise.coordinator.reloading import AppliedChange
 from stagewise.protocol.records import Record
 from stagewise.protocol.settings import REVISION_KEY
 from stagewise.storage.blob_progress import cancel_tasks
@@ -31,6 +32,7 @@ class DeferredRecords:
         self._wait_for_failover = wait_for_failover
         self._queue: deque[_Request] = deque()
         self._is_closed = False
+        self.last_change: AppliedChange | None = None
 
     def __len__(self) -> int:
         return len(self._queue)
@@ -70,6 +72,9 @@ class DeferredRecords:
                     return
                 self._validate_request(request)
                 await self._ledger.append(request.record)
+                attempt_count = self._ledger.state.attempt_count
+                now = asyncio.get_running_loop().time()
+                self.last_change = AppliedChange(request.record, attempt_count, now)
                 request.result.set_result(step_count)
             except RecordError as error:
                 request.result.set_exception(error)

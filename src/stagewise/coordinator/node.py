@@ -161,7 +161,19 @@ class Coordinator:
         run_state = leader.get_run_state()
         stalls = leader.find_stalls() if run_state in ("starting", "stalled", "diverged") else []
         reports = [leader.get_stage_report(index) for index in range(len(state.stages))]
-        status = create_run_status(state, config, run_state, unix_time, stalls, reports)
+        change, now = leader.deferred_records.last_change, asyncio.get_running_loop().time()
+        reload_cause, is_stalled = None, run_state == "stalled"
+        if (
+            change
+            and is_stalled
+            and change.explains_stalls(stalls, reports, state.attempt_count, now)
+        ):
+            run_state = "reloading"
+            (reload_cause,) = describe_pending_changes([change.record], state)
+        is_rejoining = change is not None and change.are_workers_rejoining(now)
+        status = create_run_status(
+            state, config, run_state, unix_time, stalls, reports, is_rejoining
+        )
         warnings = (*self._ledger.list_conflicts(), *leader.list_faults(), *status.warnings)
         if run_state in ("paused", "finished") and (cause := self._ledger.stall_cause):
             warnings += (f"the ledger cannot confirm records: {cause}",)
@@ -173,10 +185,16 @@ class Coordinator:
         return replace(
             status,
             warnings=warnings,
+            reload_cause=reload_cause,
             is_current=self._ledger.has_lease(),
             leader_unix_time=leader.start_unix_time,
             pending_changes=self._list_pending_changes(),
         )
+
+    def get_other_leader(self) -> str | None:
+        """Return the coordinator of the last known epoch, unless that is this one."""
+        leader_name = self._ledger.state.leader
+        return None if leader_name == self._name else leader_name
 
     def get_public_status(self) -> RunStatus | None:
         """Return the status for the dashboard, without addresses, credentials and paths."""

@@ -9,7 +9,8 @@ import re
 from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
-from stagewise.protocol.status import RunStatus
+from stagewise.protocol.records import OPERATOR_CHECK
+from stagewise.protocol.status import RunStatus, WorkerStatus
 from stagewise.transport.peers import get_node_addresses, parse_address
 
 REPLACEMENT = "[hidden]"
@@ -21,6 +22,8 @@ _PRIVATE_PATTERNS = (
     r"(?<=')/[^']*(?=')",
     r"(?<![\w/])/[^\s,;:)]+",
 )
+_PRIVATE_WORD_PATTERN = re.compile(r"[/\\@]|\w\.[^\W\d]")
+"""In the operator's free text: relative and Windows paths, mail addresses and any domain name."""
 
 
 def hide_private_text(text: str, cluster: ClusterConfig) -> str:
@@ -36,8 +39,16 @@ def create_public_status(status: RunStatus, cluster: ClusterConfig) -> RunStatus
     def hide_text(text: str) -> str:
         return hide_private_text(text, cluster)
 
+    def hide_reason(worker: WorkerStatus) -> WorkerStatus:
+        if worker.evidence is None or worker.evidence.check != OPERATOR_CHECK:
+            return worker
+        words = worker.evidence.detail.split()
+        reason = " ".join(REPLACEMENT if _PRIVATE_WORD_PATTERN.search(w) else w for w in words)
+        return replace(worker, evidence=replace(worker.evidence, detail=hide_text(reason)))
+
     return replace(
         status,
+        workers=tuple(map(hide_reason, status.workers)),
         stalls=tuple(replace(stall, cause=hide_text(stall.cause)) for stall in status.stalls),
         stages=tuple(
             replace(stage, stall_cause=stage.stall_cause and hide_text(stage.stall_cause))

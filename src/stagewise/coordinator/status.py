@@ -11,6 +11,7 @@ from stagewise.coordinator.throughput import (
     estimate_goodput,
     estimate_step_seconds,
 )
+from stagewise.protocol.eviction_text import explain_eviction
 from stagewise.protocol.status import (
     RunState,
     RunStatus,
@@ -33,6 +34,7 @@ def create_run_status(
     unix_time: float,
     stalls: Sequence[Stall] = (),
     reports: Sequence[StageReport | None] = (),
+    are_workers_rejoining: bool = False,
 ) -> RunStatus:
     """`reports` is by stage index, and empty for a run that is stopped."""
     causes = {stall.stage_index: stall.cause for stall in stalls}
@@ -48,6 +50,7 @@ def create_run_status(
     eligible_counts = list(map(len, ledger.eligible_worker_ids))
     required_counts = [report.required_worker_count if report else 0 for report in reports]
     shortages = find_worker_shortages(stages, eligible_counts, required_counts)
+    expects_shortages = are_workers_rejoining or run_state in ("starting", "reloading", "finished")
     target_step_count = config.training.step_count
     remaining_count = max(0, target_step_count - ledger.committed_step_count)
     step = min(ledger.committed_step_count, target_step_count - 1)
@@ -70,7 +73,7 @@ def create_run_status(
         retained_steps=tuple(ledger.checkpoints),
         retains_initial_step=ledger.retains_initial_step,
         discarded_step_count=ledger.discarded_step_count,
-        warnings=() if run_state in ("starting", "finished") else tuple(shortages),
+        warnings=() if expects_shortages else tuple(shortages),
         learning_rate=compute_learning_rate(
             config.optimizer, step, compute_depth(config.training, step)
         ),
@@ -79,7 +82,7 @@ def create_run_status(
         ledger_length=ledger.length,
         verifier_machine_count=len(set(group_by_machine(ledger.topology.locations))) or None,
         remaining_seconds=None
-        if step_seconds is None or run_state == "diverged"
+        if step_seconds is None or run_state in ("stalled", "diverged")
         else step_seconds * remaining_count,
     )
 
@@ -98,7 +101,12 @@ def _create_worker_status(
     ledger: LedgerState, worker_id: int, report: WorkerReport | None
 ) -> WorkerStatus:
     identity, eviction = ledger.workers[worker_id], ledger.evictions.get(worker_id)
-    state: WorkerState = "evicted" if eviction else report.state if report else "offline"
+    state: WorkerState = "offline"
+    idle_reason = "Its stage's verifier reports no connection to it."
+    if eviction:
+        state, idle_reason = "evicted", explain_eviction(eviction.evidence)
+    elif report:
+        state, idle_reason = report.state, report.idle_reason
     return WorkerStatus(
         worker_id=worker_id,
         name=ledger.get_worker_name(worker_id),
@@ -110,6 +118,9 @@ def _create_worker_status(
         evidence=eviction.evidence if eviction else None,
         accepted_microbatch_count=ledger.accepted_microbatch_counts.get(worker_id, 0),
         audited_microbatch_count=ledger.audited_microbatch_counts.get(worker_id, 0),
+        strike_count=report.strike_count if report else None,
+        idle_reason=idle_reason,
+        is_evicted_step_discarded=worker_id in ledger.discarded_step_evictions,
     )
 
 
@@ -132,4 +143,5 @@ def _create_stage_status(
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,
         audit_count=ledger.stage_audit_counts.get(stage_index, 0),
+        discarded_audit_count=ledger.discarded_audit_counts.get(stage_index, 0),
     )

@@ -68,5 +68,8 @@ def _estimate_usual_seconds(steps: Sequence[StepSummary]) -> float:
 
 
 def _list_intervals(steps: Sequence[StepSummary]) -> list[float]:
-    times = [step.unix_time for step in steps[-WINDOW_STEP_COUNT - 1 :]]
-    return [end - start for start, end in itertools.pairwise(times) if end > start]
+    return [
+        end.unix_time - start.unix_time
+        for start, end in itertools.pairwise(steps[-WINDOW_STEP_COUNT - 1 :])
+        if end.unix_time > start.unix_time and not end.is_resumed
+    ]

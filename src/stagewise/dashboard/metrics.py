@@ -78,7 +78,10 @@ def _collect_counters(status: RunStatus) -> Iterator[Metric]:
         "audits",
         "Repetitions of committed microbatches, including those that a rollback deleted.",
         ["stage"],
-        {(str(stage.stage_index),): stage.audit_count for stage in status.stages},
+        {
+            (str(stage.stage_index),): stage.audit_count + stage.discarded_audit_count
+            for stage in status.stages
+        },
     )
 
 

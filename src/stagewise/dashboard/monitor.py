@@ -6,7 +6,7 @@ import functools
 import logging
 import re
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import msgspec
@@ -147,6 +147,7 @@ async def run_monitor(
     output_directory: Path,
     ledger_directory: Path,
     get_status: GetStatus,
+    get_other_leader: Callable[[], str | None] = lambda: None,
 ) -> AsyncIterator[Monitor]:
     """Starts the outputs and the dashboard of the coordinator `name`, and stops them on exit."""
     try:
@@ -164,6 +165,7 @@ async def run_monitor(
                 lambda: monitor.history.curve,
                 monitor.get_dropped_event_counts,
                 output_directory / FALLBACK_PORT_FILE_NAME,
+                get_other_leader,
             )
             try:
                 monitor.url = await stack.enter_async_context(server)

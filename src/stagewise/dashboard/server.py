@@ -48,7 +48,13 @@ logger = logging.getLogger(__name__)
 class _StatusEndpoint:
     """`/api/status`. With `?wait` it is a long poll, which also delivers the final status."""
 
-    def __init__(self, get_status: GetStatus, get_loss_curve: Callable[[], LossCurve]) -> None:
+    def __init__(
+        self,
+        get_status: GetStatus,
+        get_loss_curve: Callable[[], LossCurve],
+        get_other_leader: Callable[[], str | None],
+    ) -> None:
+        self._get_other_leader = get_other_leader
         self._get_status = get_status
         self._get_loss_curve = get_loss_curve
         self._start_unix_time = time.time()
@@ -78,6 +84,7 @@ class _StatusEndpoint:
                 "unix_time": time.time(),
                 "start_unix_time": self._start_unix_time,
                 "is_closing": self._closing.is_set(),
+                "other_leader": self._get_other_leader() if status is None else None,
                 # A message is encoded as an array, but this API has named fields.
                 "status": None if status is None else msgspec.structs.asdict(status),
                 "loss_curve": self._get_loss_curve(),
@@ -97,6 +104,7 @@ async def serve_dashboard(
     get_loss_curve: Callable[[], LossCurve] = LossCurve,
     get_dropped_event_counts: Callable[[], Mapping[str, int]] = dict,
     fallback_port_file: Path | None = None,
+    get_other_leader: Callable[[], str | None] = lambda: None,
 ) -> AsyncIterator[str]:
     """Serves on `address` (`host:port`), or on a free port if that is taken. Yields the URL.
 
@@ -108,7 +116,7 @@ async def serve_dashboard(
 
     host_text, _, port_text = address.rpartition(":")
     host = host_text.strip("[]")
-    endpoint = _StatusEndpoint(get_status, get_loss_curve)
+    endpoint = _StatusEndpoint(get_status, get_loss_curve, get_other_leader)
     application = web.Application(middlewares=[_refuse_foreign_host] if _is_loopback(host) else [])
     application.router.add_get("/api/status", endpoint.handle_request)
     application.router.add_get("/metrics", _create_handler(encode_metrics, CONTENT_TYPE_LATEST))

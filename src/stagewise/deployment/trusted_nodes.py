@@ -101,6 +101,7 @@ async def serve_coordinator(
                 output_directory,
                 directory,
                 coordinator.get_public_status,
+                coordinator.get_other_leader,
             )
         )
         await coordinator.run(

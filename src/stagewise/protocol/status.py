@@ -9,10 +9,20 @@ from stagewise.protocol.records import Evidence, Validation
 from stagewise.protocol.settings import SettingValues
 from stagewise.protocol.storage import LedgerPosition
 
-WorkerState = Literal["active", "shadow", "downloading", "offline", "evicted"]
+WorkerState = Literal["active", "shadow", "unverified", "downloading", "offline", "evicted"]
+"""`shadow` is a healthy spare. `unverified` has no work because of its own failures or strikes."""
 RunState = Literal[
-    "starting", "training", "stalled", "diverged", "paused", "finished", "stopped", "unknown"
+    "starting",
+    "training",
+    "reloading",
+    "stalled",
+    "diverged",
+    "paused",
+    "finished",
+    "stopped",
+    "unknown",
 ]
+LOADING_CAUSE = "loading the stage's state"
 REFUSED_SETTINGS_PREFIX = "the run file's changes outside [data] do not apply until they fit: "
 DIVERGENCE_PREFIX = "the model has diverged: "
 """Starts the cause of a stall for which no worker and no machine is to blame."""
@@ -44,6 +54,12 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     accepted_microbatch_count: int = 0
     audited_microbatch_count: int = 0
     """Microbatches of its peers that it repeated. Both counts are of committed steps."""
+    strike_count: int | None = None
+    """None unless its verifier reports the worker."""
+    idle_reason: str = ""
+    """A sentence on why it has no share of the next step. Empty if it is active."""
+    is_evicted_step_discarded: bool = False
+    """A rollback has deleted `evicted_step`. The eviction still holds."""
 
 
 class StageStatus(msgspec.Struct, frozen=True):
@@ -57,7 +73,8 @@ class StageStatus(msgspec.Struct, frozen=True):
     active_worker_count: int
     stall_cause: str | None
     audit_count: int = 0
-    """Repetitions of its committed microbatches. No move or rollback lowers it."""
+    discarded_audit_count: int = 0
+    """Repetitions of its microbatches in the committed steps, and in the rolled-back ones."""
 
 
 class StepSummary(msgspec.Struct, frozen=True):
@@ -68,6 +85,8 @@ class StepSummary(msgspec.Struct, frozen=True):
     admitted_count: int
     unix_time: float
     phase_seconds: dict[str, float]
+    is_resumed: bool = False
+    """It follows a pause, rollback or restore, so the time since the last step is no step time."""
 
 
 class RunStatus(Message, frozen=True):
@@ -100,7 +119,7 @@ class RunStatus(Message, frozen=True):
     """Of the next step, or of the last step of a finished run."""
     step_seconds: float | None = None
     remaining_seconds: float | None = None
-    """The time that the remaining steps take at `step_seconds` each."""
+    """The time that the remaining steps take at `step_seconds` each. None during a stall."""
     leader_unix_time: float | None = None
     """When `leader` took the lead. None if the status does not come from it."""
     validations: tuple[Validation, ...] = ()
@@ -115,6 +134,8 @@ class RunStatus(Message, frozen=True):
     """Set by a current leader whose ledger has `GetStatus.reported_position`."""
     pending_changes: tuple[str, ...] = ()
     """The changes that can still take effect. Complete only if a current leader reports them."""
+    reload_cause: str | None = None
+    """In the state `reloading`, the change that the stages are applying."""
 
 
 class GetStatus(Message, frozen=True):

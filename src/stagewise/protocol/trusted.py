@@ -194,6 +194,9 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     is_suspect: bool = False
     record: bytes = b""
     """The encoded `WorkerRecord`. Empty for a worker that has never failed."""
+    strike_count: int = 0
+    idle_reason: str = ""
+    """As in `WorkerStatus`."""
 
 
 class StageReport(msgspec.Struct, frozen=True):

@@ -7,6 +7,7 @@ from typing import TypeVar
 import msgspec
 
 from stagewise.protocol.records import Commit, Rollback
+from stagewise.protocol.status import StepSummary
 from stagewise.storage.entry import Entry
 
 Summary = TypeVar("Summary")
@@ -20,6 +21,8 @@ class Cursor(msgspec.Struct, frozen=True):
     committed_step_counts: dict[int, int] = {}
     accepted_microbatch_counts: dict[int, int] = {}
     audited_microbatch_counts: dict[int, int] = {}
+    stage_audit_counts: dict[int, int] = {}
+    recent_steps: list[StepSummary] = []
 
 
 def select_retained_versions(versions: Iterable[int], max_count: int) -> list[int]:

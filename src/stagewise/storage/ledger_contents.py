@@ -150,6 +150,10 @@ class LedgerContents(msgspec.Struct):
     resumed_step: int = 0
     """The first step after the last pause, rollback or restore."""
     stage_audit_counts: dict[int, int] = {}
+    discarded_audit_counts: dict[int, int] = {}
+    """By stage index, the audits of the committed steps, and of the rolled-back ones."""
+    discarded_step_evictions: set[int] = set()
+    """The workers that were evicted in a step that a rollback has removed."""
 
     @property
     def refusal_count(self) -> int:

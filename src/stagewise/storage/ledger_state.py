@@ -51,6 +51,8 @@ from stagewise.storage.ledger_contents import EvictedWorker, LedgerContents, Sto
 from stagewise.storage.record_rules import validate_record
 
 RECENT_STEP_COUNT = 200
+CURSOR_STEP_COUNT = 32
+"""The recent steps that each checkpoint keeps, for the status after a long rollback."""
 MAX_VALIDATION_COUNT = 512
 SCHEDULING_RECORDS = (
     Epoch,
@@ -257,6 +259,17 @@ class LedgerState(LedgerContents):
         audit_counts = [sum(stage.audited_counts) for stage in record.stages]
         _add_counts(self.stage_audit_counts, range(len(stages)), audit_counts)
         self._consume_samples(record)
+        self.recent_steps.append(
+            StepSummary(
+                step,
+                record.loss,
+                record.admitted_count,
+                record.unix_time,
+                record.phase_seconds,
+                is_resumed=0 < step == self.resumed_step,
+            )
+        )
+        del self.recent_steps[:-RECENT_STEP_COUNT]
         if version % self.storage.checkpoint_interval_steps == 0:
             self.checkpoints[version] = stages
             self.cursors[version] = Cursor(
@@ -265,17 +278,13 @@ class LedgerState(LedgerContents):
                 dict(self.committed_step_counts),
                 dict(self.accepted_microbatch_counts),
                 dict(self.audited_microbatch_counts),
+                dict(self.stage_audit_counts),
+                self.recent_steps[-CURSOR_STEP_COUNT:],
             )
         self.routes[step] = record.routes
         if not self.settings:  # The release that recorded no settings deleted the oldest.
             _remove_oldest_items(self.checkpoints, self.storage.checkpoint_count)
         self._apply_retention()
-        self.recent_steps.append(
-            StepSummary(
-                step, record.loss, record.admitted_count, record.unix_time, record.phase_seconds
-            )
-        )
-        del self.recent_steps[:-RECENT_STEP_COUNT]
         if record.validation is not None:
             if len(self.validations) >= MAX_VALIDATION_COUNT:
                 del self.validations[1::2]
@@ -298,7 +307,14 @@ class LedgerState(LedgerContents):
         self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts
         self._keep_checkpoints([item for item in self.checkpoints if item <= version])
         self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}
-        self.recent_steps = [item for item in self.recent_steps if item.step < version]
+        surviving_steps = [item for item in self.recent_steps if item.step < version]
+        self.recent_steps = max(surviving_steps, list(cursor.recent_steps), key=len)
+        discarded = Counter(self.stage_audit_counts) - Counter(cursor.stage_audit_counts)
+        _add_counts(self.discarded_audit_counts, discarded, discarded.values())
+        self.stage_audit_counts = dict(cursor.stage_audit_counts)
+        self.discarded_step_evictions |= {
+            worker_id for worker_id, item in self.evictions.items() if item.step > version
+        }
         self.validations = [item for item in self.validations if item.step_count <= version]
         self.holders = [placement.holders for placement in self.placements]
         self.stale_detectors = list(self.detectors)

@@ -16,6 +16,7 @@ from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.paths import AuditPaths, Settle
 from stagewise.protocol.records import AttemptId, Placement
+from stagewise.protocol.status import LOADING_CAUSE
 from stagewise.protocol.trusted import Abort, Plan, Prepare, Reduce, StageMessage, StageReport
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.storage.blobs import BlobStore
@@ -64,7 +65,7 @@ class HostedStage:
         self._on_strike = on_strike
         self._on_failure = on_failure
         """Gets an error, and whether the stage must be loaded again because of it."""
-        self._load_status = "loading the stage's state"
+        self._load_status = LOADING_CAUSE
         self._storage = StageStorage(self._host, config, self._layout, blobs)
         self._has_changed = asyncio.Event()
         self._operations: dict[AttemptId, asyncio.Task[Message]] = {}
@@ -240,7 +241,7 @@ class HostedStage:
     def _unload_stage(self) -> None:
         if self.stage is not None:
             self.stage.close_attempts()
-        self.stage, self._load_status = None, "loading the stage's state"
+        self.stage, self._load_status = None, LOADING_CAUSE
         self.has_finished_loading.clear()
         for task in (*self._operations.values(), self._serving):
             if task is not None:

@@ -1,8 +1,18 @@
 // SVG charts of values against the step. A point is {step, values}, with one value for each series.
 
-import { createElement, createSvgElement, formatCount, formatNumber } from "./elements.js";
+import {
+  createElement,
+  createSvgElement,
+  formatCount,
+  formatNumber,
+  getElement,
+  updateChildren,
+} from "./elements.js";
 
-const MARGIN = { top: 8, right: 12, bottom: 22, left: 42 };
+const MARGIN = { top: 8, right: 12, bottom: 22, left: 48 };
+const MAX_DOT_COUNT = 40;
+// By chart ID, the step that the viewer last tapped or pointed at.
+const selectedSteps = new Map();
 
 export function sumValues(values) {
   return values.reduce((total, value) => total + value, 0);
@@ -22,10 +32,20 @@ function createScale(min, max, start, end) {
   return (value) => start + ((value - min) / (max - min)) * (end - start);
 }
 
-// Draws the axes and the hover targets, and calls drawMarks(getX, getY) for the data.
-function drawChart(container, points, { label, minValue, maxValue, describePoint }, drawMarks) {
+function findNearestPoint(points, step) {
+  const getDistance = (point) => Math.abs(point.step - step);
+  return points.reduce((best, point) => (getDistance(point) <= getDistance(best) ? point : best));
+}
+
+// Draws the axes, and calls drawMarks(getX, getY) for the data. The element `ID-readout` describes
+// the selected point, or else the last one.
+function drawChart(id, points, options, drawMarks) {
+  const { label, minValue, maxValue, describePoint } = options;
+  const container = getElement(id);
   if (points.length === 0) {
-    container.replaceChildren(createElement("p", { class: "muted" }, "No data yet."));
+    updateChildren(id, [createElement("p", { class: "muted" }, "No data yet.")]);
+    updateChildren(`${id}-readout`, []);
+    container.onpointerdown = container.onpointermove = container.onpointerleave = null;
     return;
   }
   const right = container.clientWidth - MARGIN.right;
@@ -40,7 +60,7 @@ function drawChart(container, points, { label, minValue, maxValue, describePoint
     createSvgElement(
       "text",
       { x: MARGIN.left - 7, y: getY(value) + 4, "text-anchor": "end" },
-      formatNumber(value, 4),
+      formatNumber(value, 6),
     ),
   ]);
   const stepAxis = computeTicks(firstStep, lastStep, 1)
@@ -49,59 +69,50 @@ function drawChart(container, points, { label, minValue, maxValue, describePoint
       const attributes = { x: getX(step), y: bottom + 17, "text-anchor": "middle" };
       return createSvgElement("text", attributes, formatCount(step));
     });
-  const width = (right - MARGIN.left) / points.length;
-  const hoverTargets = points.map((point) =>
-    createSvgElement(
-      "rect",
-      { class: "hover-target", x: getX(point.step) - width / 2, y: 0, width, height: bottom },
-      createSvgElement("title", {}, `Step ${formatCount(point.step)}: ${describePoint(point)}`),
-    ),
-  );
-  const marks = drawMarks(getX, getY);
-  // Appending an element again moves it, so marks with a title end up above the hover targets.
-  const titledMarks = marks.filter((mark) => mark.querySelector("title"));
-  const children = [...valueAxis, ...stepAxis, ...marks, ...hoverTargets, ...titledMarks];
-  container.replaceChildren(
-    createSvgElement("svg", { role: "img", "aria-label": label }, ...children),
-  );
+  const selected = findNearestPoint(points, selectedSteps.get(id) ?? lastStep);
+  const children = [...valueAxis, ...stepAxis, ...drawMarks(getX, getY)];
+  if (selectedSteps.has(id)) {
+    const d = `M${getX(selected.step)},0V${bottom}`;
+    children.push(createSvgElement("path", { class: "cursor", d }));
+  }
+  updateChildren(id, [createSvgElement("svg", { role: "img", "aria-label": label }, ...children)]);
+  const readout = `Step ${formatCount(selected.step)}: ${describePoint(selected)}`;
+  updateChildren(`${id}-readout`, [readout]);
+  const getStep = createScale(MARGIN.left, right, firstStep - 0.5, lastStep + 0.5);
+  container.onpointerdown = container.onpointermove = ({ clientX }) => {
+    selectedSteps.set(id, getStep(clientX - container.getBoundingClientRect().left));
+    drawChart(id, points, options, drawMarks);
+  };
+  container.onpointerleave = ({ pointerType }) => {
+    if (pointerType === "mouse") selectedSteps.delete(id);
+    drawChart(id, points, options, drawMarks);
+  };
 }
 
-// `markers` are the points of a second, sparse series.
-export function drawLineChart(container, points, settings) {
-  const { label, color, minValue, markers = [], markerLabel } = settings;
-  const describeValue = (name, value) => `${name.toLowerCase()} ${formatNumber(value, 4)}`;
-  const values = [...points, ...markers].map((point) => point.values[0]);
-  const options = {
-    label,
-    minValue: minValue ?? Math.min(...values),
-    maxValue: Math.max(...values),
-    describePoint: (point) => describeValue(label, point.values[0]),
-  };
-  drawChart(container, points, options, (getX, getY) => {
+// A point may have a `note` for its description. JSON has null for a value that is not finite.
+export function drawLineChart(id, allPoints, { label, color, minValue }) {
+  const points = allPoints.filter(({ values }) => values[0] !== null);
+  const describePoint = ({ values, note = "" }) =>
+    `${label.toLowerCase()} ${formatNumber(values[0], 5)} ${note}`;
+  drawChart(id, points, { label, minValue, describePoint }, (getX, getY) => {
     const coordinates = points.map((point) => [getX(point.step), getY(point.values[0])]);
-    const [cx, cy] = coordinates.at(-1);
     const d = `M${coordinates.join("L")}`;
     return [
       createSvgElement("path", { class: "line", d, style: { stroke: color } }),
-      createSvgElement("circle", { cx, cy, r: 3, style: { fill: color } }),
-      ...markers.map(({ step, values: [value] }) =>
-        createSvgElement(
-          "circle",
-          { class: "point", cx: getX(step), cy: getY(value), r: 3 },
-          createSvgElement("title", {}, `Step ${formatCount(step)}: ${describeValue(markerLabel, value)}`),
-        ),
-      ),
+      ...coordinates
+        .slice(points.length > MAX_DOT_COUNT ? -1 : 0)
+        .map(([cx, cy]) => createSvgElement("circle", { cx, cy, r: 3, style: { fill: color } })),
     ];
   });
 }
 
 // Each series is {name, color}. The tallest bars are clipped, or a pause would flatten all others.
-export function drawStackedChart(container, points, { label, series }) {
+export function drawStackedChart(id, points, { label, series }) {
   const describePoint = (point) =>
     series.map(({ name }, index) => `${name} ${formatNumber(point.values[index])}`).join(", ");
   const totals = points.map((point) => sumValues(point.values)).sort((left, right) => left - right);
   const maxValue = Math.min(totals.at(-1), 2 * totals[Math.floor(0.9 * (totals.length - 1))]);
-  drawChart(container, points, { label, minValue: 0, maxValue, describePoint }, (getX, getY) =>
+  drawChart(id, points, { label, minValue: 0, maxValue, describePoint }, (getX, getY) =>
     series.map(({ color }, index) => {
       const rectangles = points.map(({ step, values }) => {
         const [lower, upper] = [index, index + 1].map((end) =>

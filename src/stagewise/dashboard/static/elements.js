@@ -19,13 +19,55 @@ export function createSvgElement(tag, attributes = {}, ...children) {
 
 export const getElement = (id) => document.getElementById(id);
 
-// Leaves unchanged content in the document, so that a text selection or a tooltip survives a poll.
+function updateNode(node, source) {
+  if (node.nodeType === Node.TEXT_NODE) {
+    node.data = source.data;
+    return;
+  }
+  for (const name of new Set([...node.getAttributeNames(), ...source.getAttributeNames()])) {
+    if (!source.hasAttribute(name)) node.removeAttribute(name);
+    // The Content-Security-Policy forbids setting `style` as an attribute.
+    else if (name === "style") node.style.cssText = source.style.cssText;
+    else node.setAttribute(name, source.getAttribute(name));
+  }
+  mergeChildren(node, [...source.childNodes]);
+}
+
+// A child corresponds to the previous one with its `data-key`, or else with its index.
+function mergeChildren(parent, sources) {
+  const getKey = (node, index) => `${node.nodeName} ${node.dataset?.key ?? `#${index}`}`;
+  const previous = new Map([...parent.childNodes].map((node, i) => [getKey(node, i), node]));
+  const children = sources.map((source, index) => {
+    const node = previous.get(getKey(source, index)) ?? source;
+    previous.delete(getKey(source, index));
+    if (!node.isEqualNode(source)) updateNode(node, source);
+    return node;
+  });
+  for (const node of previous.values()) node.remove();
+  let next = parent.firstChild;
+  for (const child of children) {
+    if (child === next) next = child.nextSibling;
+    else parent.insertBefore(child, next);
+  }
+}
+
+// Changes the existing nodes in place, so that a text selection, a tooltip and the focus survive a
+// poll. Moving a node or changing its text still resets a selection in it, which is then restored.
 export function updateChildren(id, children) {
-  const previous = getElement(id).childNodes;
-  const isUnchanged =
-    previous.length === children.length &&
-    children.every((child, index) => child.isEqualNode(previous[index]));
-  if (!isUnchanged) getElement(id).replaceChildren(...children);
+  const selection = getSelection();
+  const getEnds = () => [
+    [selection.anchorNode, selection.anchorOffset],
+    [selection.focusNode, selection.focusOffset],
+  ];
+  const ends = selection.isCollapsed ? null : getEnds();
+  mergeChildren(getElement(id), [...createElement("div", {}, ...children).childNodes]);
+  if (!ends?.every(([node]) => node.isConnected)) return;
+  const restored = ends.flatMap(([node, offset]) => [
+    node,
+    Math.min(offset, node.length ?? node.childNodes.length),
+  ]);
+  const current = getEnds().flat();
+  if (restored.some((value, i) => value !== current[i])) selection.setBaseAndExtent(...restored);
 }
 
 export function createText(className, text) {

@@ -23,7 +23,7 @@ function createNotice(kind, heading, lines) {
   );
 }
 
-function describeStatus({ state, stalls, warnings, committed_step_count: stepCount }) {
+function describeStatus({ state, stalls, warnings, committed_step_count, reload_cause }) {
   const notices = [];
   if (stalls.length) {
     const lines = stalls.map(({ stage_index, cause }) =>
@@ -31,7 +31,8 @@ function describeStatus({ state, stalls, warnings, committed_step_count: stepCou
     );
     if (state === "diverged") lines.push(DIVERGENCE_REMEDY);
     const heading =
-      state === "starting" ? "Waiting to start" : `Step ${formatCount(stepCount)} cannot commit`;
+      { starting: "Waiting to start", reloading: `Applying ${reload_cause}` }[state] ??
+      `Step ${formatCount(committed_step_count)} cannot commit`;
     notices.push(createNotice(state, heading, lines));
   }
   if (warnings.length) notices.push(createNotice("degraded", "The run is degraded", warnings));
@@ -39,17 +40,17 @@ function describeStatus({ state, stalls, warnings, committed_step_count: stepCou
 }
 
 // `reply` is null if the last request failed. `displayed` is the reply that the panels show.
-function describeState(reply, displayed) {
-  if (displayed?.status.state === "finished" && displayed.is_closing) {
+function describeState(reply, displayed, hasExited) {
+  if (displayed?.status.state === "finished" && (hasExited || reply === null)) {
     return { state: "finished", notices: [] };
   }
-  if (reply && reply === displayed && !reply.is_closing) return describeStatus(reply.status);
+  if (reply && reply === displayed && !hasExited) return describeStatus(reply.status);
   const age = displayed ? [`The panels show the run at ${formatTime(displayed.unix_time)}.`] : [];
   const describeOutage = (state, heading, ...lines) => ({
     state,
     notices: [createNotice(state, heading, [...lines, ...age])],
   });
-  if ((reply ?? displayed)?.is_closing) {
+  if (hasExited) {
     return describeOutage("stopped", "This coordinator was stopped");
   }
   if (reply === null) {
@@ -58,6 +59,13 @@ function describeState(reply, displayed) {
   if (reply.status) {
     const causes = reply.status.stalls.map((stall) => stall.cause);
     return describeOutage("stalled", "This coordinator cannot take the lead", ...causes);
+  }
+  if (reply.other_leader) {
+    return describeOutage(
+      "standby",
+      `This coordinator is a standby of ${reply.other_leader}`,
+      `The dashboard of ${reply.other_leader} shows the run. This page continues after a failover.`,
+    );
   }
   const hasRestarted = displayed && displayed.start_unix_time !== reply.start_unix_time;
   return describeOutage(
@@ -75,10 +83,11 @@ function formatDetails({ status, unix_time }, isLive) {
   if (status.discarded_step_count) {
     details.push(`${formatCount(status.discarded_step_count)} steps rolled back`);
   }
-  const commitTime = status.recent_steps.at(-1)?.unix_time;
+  const { step, unix_time: commitTime } = status.recent_steps.at(-1) ?? {};
   if (commitTime !== undefined) {
     const age = formatDuration(Math.max(1, Math.round(unix_time - commitTime)));
-    details.push(`last commit ${isLive ? `${age} ago` : formatTime(commitTime)}`);
+    const time = isLive ? `${age} ago` : `at ${formatTime(commitTime)}`;
+    details.push(`step ${formatCount(step)} committed ${time}`);
   }
   return details.join(" · ");
 }
@@ -88,21 +97,22 @@ function renderTakeover({ run_id, epoch, leader, leader_unix_time }) {
   const [notice, identity] = [getElement("takeover"), `${run_id}/${epoch}`];
   notice.hidden =
     epoch <= 1 || leader_unix_time === null || localStorage.getItem(DISMISSED_KEY) === identity;
-  getElement("takeover-text").textContent =
-    `${leader} took the lead at ${formatTime(leader_unix_time)}, in epoch ${epoch}.`;
+  updateChildren("takeover-text", [
+    `${leader} took the lead at ${formatTime(leader_unix_time)}, in epoch ${epoch}.`,
+  ]);
   notice.querySelector("button").onclick = () => {
     localStorage.setItem(DISMISSED_KEY, identity);
     notice.hidden = true;
   };
 }
 
-export function renderHeader(reply, displayed) {
-  const { state, notices } = describeState(reply, displayed);
-  getElement("run-state").textContent = state;
+export function renderHeader(reply, displayed, hasExited) {
+  const { state, notices } = describeState(reply, displayed, hasExited);
+  updateChildren("run-state", [state]);
   getElement("run-state").className = `badge ${state}`;
   document.title = `${state} · stagewise`;
   updateChildren("notices", notices);
   if (displayed === null) return;
-  getElement("run-details").textContent = formatDetails(displayed, reply === displayed);
+  updateChildren("run-details", [formatDetails(displayed, reply === displayed && !hasExited)]);
   renderTakeover(displayed.status);
 }

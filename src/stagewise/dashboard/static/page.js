@@ -2,7 +2,8 @@
 
 import { getElement } from "./elements.js";
 import { renderHeader } from "./header.js";
-import { renderLossChart, renderStages, renderSummary, renderTimeCharts } from "./panels.js";
+import { renderStages, renderSummary } from "./panels.js";
+import { renderHeldOutChart, renderLossChart, renderTimeCharts } from "./plots.js";
 import { renderEvictions, renderVolunteers } from "./workers.js";
 
 const RETRY_INTERVAL_MS = 2000;
@@ -11,6 +12,8 @@ const REQUEST_TIMEOUT_MS = 10000;
 const mainElement = document.querySelector("main");
 // The reply that the panels show. It is retained while the coordinator is down or does not lead.
 let displayedReply = null;
+// Whether the last reply announced the coordinator's exit. Failed requests are then expected.
+let hasExited = false;
 
 function renderPanels() {
   mainElement.hidden = displayedReply === null;
@@ -19,15 +22,27 @@ function renderPanels() {
   renderSummary(status);
   renderStages(status);
   renderLossChart(displayedReply);
+  renderHeldOutChart(status);
   renderTimeCharts(displayedReply);
   renderEvictions(displayedReply);
   renderVolunteers(status);
 }
 
-// A restarted coordinator reports its own copy of the ledger until it has reached a quorum.
+// A restarted coordinator reports its own copy of the ledger, which may be old, until it leads.
+// A leader's status is never older than the displayed one, even if its lease has ended, as at exit.
 function isDisplayable(reply) {
   if (!reply?.status) return false;
-  return reply.status.is_current || displayedReply?.status.is_current !== true;
+  return isFromLeader(reply) || !displayedReply || !isFromLeader(displayedReply);
+}
+
+function isFromLeader({ status }) {
+  return status.is_current || status.leader_unix_time !== null;
+}
+
+// The last reply of a coordinator that stops before the run's end.
+function markStopped(reply) {
+  if (!reply.status || reply.status.state === "finished") return;
+  Object.assign(reply.status, { state: "stopped", goodput: null });
 }
 
 async function fetchReply(url) {
@@ -44,22 +59,26 @@ async function pollStatus(url) {
   const reply = await fetchReply(url);
   if (reply && !reply.is_closing) pollStatus("api/status?wait");
   else setTimeout(pollStatus, RETRY_INTERVAL_MS, "api/status");
+  hasExited = reply?.is_closing ?? hasExited;
+  if (reply?.is_closing) markStopped(reply);
   if (isDisplayable(reply)) {
     displayedReply = reply;
     renderPanels();
   }
   const isFinished = displayedReply?.status.state === "finished";
   mainElement.classList.toggle("stale", reply !== displayedReply && !isFinished);
-  renderHeader(reply, displayedReply);
+  renderHeader(reply, displayedReply, hasExited);
 }
 
 window.addEventListener("resize", renderPanels);
 getElement("loss-range").addEventListener("change", renderPanels);
+getElement("held-out-range").addEventListener("change", renderPanels);
 getElement("worker-filter").addEventListener("input", renderPanels);
-getElement("stages").addEventListener("click", ({ target }) => {
-  if (target.dataset.workerId === undefined) return;
-  getElement("worker-filter").value = `worker ${target.dataset.workerId}`;
-  getElement("worker-filter").scrollIntoView({ block: "nearest" });
+mainElement.addEventListener("click", ({ target }) => {
+  const query = target.closest("[data-filter]")?.dataset.filter;
+  if (query === undefined) return;
+  getElement("worker-filter").value = query;
   renderPanels();
+  getElement("worker-filter").closest(".panel").scrollIntoView({ block: "nearest" });
 });
 pollStatus("api/status");

@@ -11,10 +11,11 @@ import {
   updateChildren,
 } from "./elements.js";
 
-const MAX_VOLUNTEER_ROW_COUNT = 200;
+const MAX_VOLUNTEER_ROW_COUNT = 500;
 export const WORKER_STATES = {
   active: { label: "training", description: "Its work is admitted to steps" },
-  shadow: { label: "training in reserve", description: "It has no share of the current step" },
+  shadow: { label: "spare", description: "It is healthy, and the current step does not need it" },
+  unverified: { label: "unverified", description: "It has no work after a failure or a strike" },
   downloading: { label: "downloading the weights", description: "It has no current weights" },
   offline: { label: "offline", description: "It is enrolled, but does not answer" },
   evicted: { label: "evicted", description: "It is banned for the rest of the run" },
@@ -26,13 +27,17 @@ export function getStateLabel(state, runState) {
   return runState === "training" ? label : label.replace("training", "waiting");
 }
 
+export function describeStrikes(count) {
+  return count ? `${count} ${count === 1 ? "strike" : "strikes"}` : "";
+}
+
 // A narrow screen has no header row, and shows `label` in the cell.
-function createNumberCell(label, content) {
-  return createElement("td", { class: "number", "data-label": label }, content);
+function createNumberCell(label, ...content) {
+  return createElement("td", { class: "number", "data-label": label }, ...content);
 }
 
 function createMessageRow(message) {
-  return createElement("tr", {}, createElement("td", { class: "empty", colspan: 7 }, message));
+  return createElement("tr", {}, createElement("td", { class: "empty", colspan: 8 }, message));
 }
 
 // <bdi> confines the direction override characters of a name to that name.
@@ -41,19 +46,20 @@ function createWorkerCell({ worker_id, name }) {
     "span",
     { class: "labelled" },
     createElement("strong", { class: "worker-id" }, worker_id),
-    createElement("bdi", { class: "worker-name", title: name }, name),
+    createElement("bdi", { class: "worker-name" }, name),
   );
   return createElement("td", { class: "worker", "data-label": "worker" }, label);
 }
 
 function createEvictionRow(worker, [explanation, statistics]) {
   const { unix_time } = worker.evidence;
+  const marks = worker.is_evicted_step_discarded ? [createText("muted", "rolled-back step")] : [];
   return createElement(
     "tr",
-    {},
+    { "data-key": worker.worker_id },
     createWorkerCell(worker),
     createNumberCell("stage", worker.stage_index),
-    createNumberCell("step", formatCount(worker.evicted_step)),
+    createNumberCell("step", formatCount(worker.evicted_step), ...marks),
     createElement(
       "td",
       { class: "evidence" },
@@ -83,10 +89,14 @@ function createVolunteerRow(worker, runState) {
   const state = createLabelledMarker({ class: `marker ${worker.state}` }, label, description);
   return createElement(
     "tr",
-    {},
+    { "data-key": worker.worker_id },
     createWorkerCell(worker),
     createNumberCell("stage", worker.stage_index),
-    createElement("td", {}, state),
+    createElement("td", { class: "state" }, state, createText("muted", worker.idle_reason)),
+    createNumberCell(
+      "strikes",
+      createText(worker.strike_count ? "strike-count" : "", worker.strike_count ?? "–"),
+    ),
     createNumberCell("uplink", formatBitRate(worker.uplink_bits_per_second)),
     createNumberCell("accepted microbatches", formatCount(worker.accepted_microbatch_count)),
     createNumberCell("audited", formatCount(worker.audited_microbatch_count)),
@@ -99,12 +109,14 @@ function filterWorkers({ workers, state: runState }, query) {
   const idText = query.match(/^(?:worker\s*)?#?(\d+)$/)?.[1];
   const identified = workers.filter((worker) => worker.worker_id === Number(idText));
   if (identified.length) return identified;
-  return workers.filter(
-    ({ name, state }) =>
-      query === state ||
-      ` ${getStateLabel(state, runState)} `.includes(` ${query} `) ||
-      name.toLowerCase().includes(query),
-  );
+  const [stageTerm = "", stageText] = query.match(/(?:^|\s)stage[\s:]*(\d+)(?=\s|$)/) ?? [];
+  const words = query.replace(stageTerm, "").split(/\s+/);
+  return workers.filter(({ name, state, stage_index, strike_count }) => {
+    const strikes = strike_count && state !== "evicted" ? `with ${strike_count} strikes` : "";
+    const text = `${name} ${state} ${getStateLabel(state, runState)} ${strikes}`.toLowerCase();
+    const isInStage = stageText === undefined || stage_index === Number(stageText);
+    return isInStage && words.every((word) => text.includes(word));
+  });
 }
 
 export function renderVolunteers(status) {

@@ -191,7 +191,9 @@ class Harness:
         while self.virtual_seconds < JOIN_TIMEOUT_SECONDS:
             await asyncio.sleep(JOIN_POLL_SECONDS)
             if status := await self.cluster.get_status():
-                ready_count = sum(item.state in ("active", "shadow") for item in status.workers)
+                ready_count = sum(
+                    item.state in ("active", "shadow", "unverified") for item in status.workers
+                )
                 if ready_count == sum(bool(item.machine.process) for item in self.cluster.workers):
                     return
 

@@ -84,16 +84,18 @@ class Deadlines:
         """Return a cause if an attempt waits for late workers that nobody can replace."""
         stall_seconds = min(MIN_STALL_SECONDS + self._max_pass_seconds, MAX_STALL_SECONDS)
         links = self._pool.links.values()
-        waits = [
-            link.waited_seconds
-            for link in links
-            if link.waited_seconds > stall_seconds
-            and link.is_awaited
-            and link.waited_seconds > self.compute_deadline(link)
+        slow = [link for link in links if link.waited_seconds > stall_seconds]
+        late = [
+            link
+            for link in slow
+            if link.is_awaited and link.waited_seconds > self.compute_deadline(link)
         ]
-        if not waits:
+        if not late:
             return None
-        return f"{len(waits)} of {len(links)} workers have not answered for {min(waits):.0f} s"
+        waits = [link.waited_seconds for link in slow if link in late or not link.reply_byte_count]
+        cause = f"{len(waits)} of {len(links)} workers have not answered for {min(waits):.0f} s"
+        idle_count = sum(not link.pending for link in links)
+        return f"{cause}, and {idle_count} had no request to answer" if idle_count else cause
 
     def compute_deadline(self, link: WorkerLink) -> float:
         """Return the seconds that the oldest request may take, given its cost and the peers."""

@@ -8,7 +8,6 @@ from stagewise.config import RunConfig
 from stagewise.detection.audits.sampling import bound_audit_size
 from stagewise.detection.detector import StageDetector
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.status import WorkerState
 from stagewise.protocol.trusted import WorkerReport
 from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready, ShareLimit, Suspend
 from stagewise.training.state import StageState
@@ -19,6 +18,7 @@ from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.maintenance import MAX_LINK_SAMPLE_SIZE, WorkerMaintenance
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.replica_feed import Replica, ReplicaFeed
+from stagewise.verifier.scheduling.worker_status import describe_worker
 
 # Workers take two seconds of silence as a sign that their verifier may have been replaced.
 PROGRESS_SECONDS = 0.7
@@ -149,17 +149,19 @@ class StageWorkers:
         return None
 
     def report_workers(self) -> list[WorkerReport]:
-        detector = self.pool.detector
-        return [
-            WorkerReport(
-                worker_id,
-                self._get_state(link),
-                8 * link.uplink,
-                detector.is_suspect(worker_id),
-                detector.export_record(worker_id),
-            )
-            for worker_id, link in self.pool.links.items()
-        ]
+        return list(map(self._report_worker, self.pool.links.values()))
+
+    def _report_worker(self, link: WorkerLink) -> WorkerReport:
+        state, strike_count, idle_reason = describe_worker(link, self.pool, self.feed.replica_hash)
+        return WorkerReport(
+            link.worker_id,
+            state,
+            8 * link.uplink,
+            self.pool.detector.is_suspect(link.worker_id),
+            self.pool.detector.export_record(link.worker_id),
+            strike_count,
+            idle_reason,
+        )
 
     def _select_workers(self, replica_hash: str) -> str | None:
         """Return the cause of a stall, if there are too few."""
@@ -172,16 +174,9 @@ class StageWorkers:
             return self.pool.quorum.describe_shortage(ready_count, "are live")
         return None
 
-    def _get_state(self, link: WorkerLink) -> WorkerState:
-        if link.is_silent:
-            return "offline"
-        if self.feed.replica_hash not in link.replica_hashes:
-            return "downloading"
-        return "active" if link.worker_id in self.pool.selected else "shadow"
-
     def _describe_activity(self, link: WorkerLink) -> str:
         """A worker is not told whether its tasks are admitted work."""
-        if self._get_state(link) == "downloading":
+        if self.feed.replica_hash not in link.replica_hashes:
             return "downloading the weights"
         return self.run_activity or "training"
 
