@@ -175,9 +175,10 @@ def test_phone_shows_a_small_fall_of_the_held_out_loss_and_the_tapped_value():
         async with show_statuses([status], **PHONE) as page:
             first, last = await page.locator("#held-out-chart circle").all()
             assert (await last.bounding_box())["y"] - (await first.bounding_box())["y"] > 100
+            readout = page.locator("#held-out-chart-readout")
+            await expect(readout).to_contain_text("1.439 on 32 samples (-0.008)")
             await first.tap()
             await page.wait_for_event("requestfinished")
-            readout = page.locator("#held-out-chart-readout")
             await expect(readout).to_have_text("Step 20: held-out loss 1.447 on 32 samples")
 
     asyncio.run(check_page())

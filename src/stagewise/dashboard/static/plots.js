@@ -6,6 +6,10 @@ import { createLabelledMarker, getElement, updateChildren } from "./elements.js"
 const OVERDUE_RATIO = 2;
 const SERIES_COLOR_COUNT = 7;
 const RECENT_VALIDATION_COUNT = 10;
+const CHANGE_FORMAT = new Intl.NumberFormat("en", {
+  signDisplay: "always",
+  maximumFractionDigits: 4,
+});
 
 // The time between commits. It exceeds the sum of a step's phases after refusals and stalls.
 function computeStepIntervals(steps) {
@@ -18,12 +22,14 @@ function computeStepIntervals(steps) {
 // It has its own axis, because it changes by far less than the training loss fluctuates.
 export function renderHeldOutChart({ validations }) {
   const start = getElement("held-out-range").value === "all" ? 0 : -RECENT_VALIDATION_COUNT;
-  const points = validations.slice(start).map(({ step_count, loss, sample_count }) => ({
-    step: step_count,
-    values: [loss],
-    note: `on ${sample_count} samples`,
-  }));
-  drawLineChart("held-out-chart", points, { label: "Held-out loss", color: "var(--warning)" });
+  const points = validations.map(({ step_count, loss, sample_count }, index) => {
+    const previous = validations[index - 1];
+    const isComparable = previous?.sample_count === sample_count && previous.loss !== null;
+    const change = isComparable ? ` (${CHANGE_FORMAT.format(loss - previous.loss)})` : "";
+    return { step: step_count, values: [loss], note: `on ${sample_count} samples${change}` };
+  });
+  const options = { label: "Held-out loss", color: "var(--warning)" };
+  drawLineChart("held-out-chart", points.slice(start), options);
 }
 
 export function renderLossChart({ status, loss_curve }) {
