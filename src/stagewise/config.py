@@ -114,12 +114,9 @@ class DataConfig(Section, frozen=True, kw_only=True):
     validation_fraction: Fraction = 0.02
     revision: NonNegativeInt = 0
     """Increase it to change the data of a run that has started. Any other change is refused."""
-    reader_version: Literal[1, 2] = 2
-    """1 keeps the samples of a run that began before release 0.5.0: a directory of text holds out
-    its last files, and rows keep their carriage returns."""
     split_length: NonNegativeInt = 0
-    """The tokens in each held-out range of text, or 0 for one sample. `init --from-run` sets it to
-    keep the held-out part under another `model.sequence_length`."""
+    """The minimum length of the segments into which long documents are cut, or 0 for one sample.
+    `init --from-run` sets it to keep the held-out part under another `model.sequence_length`."""
 
 
 class SchedulingConfig(Section, frozen=True, kw_only=True):

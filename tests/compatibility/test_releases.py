@@ -10,7 +10,6 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.codecs.replica import hash_weights
-from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.run_file import load_config, read_settings
 from stagewise.deployment.stored_status import read_longest_ledger
@@ -26,6 +25,7 @@ from stagewise.transport.invitation import open_ticket
 from stagewise.transport.peers import get_node_addresses
 from tests.cluster import invoke_command, run_command
 from tests.compatibility.create_run import RELEASES_DIRECTORY
+from tests.data.revisions import open_run_sampler
 from tests.deployment.update_logs import read_learning_rates
 
 RELEASES = sorted(directory.name for directory in RELEASES_DIRECTORY.iterdir())
@@ -82,6 +82,7 @@ def test_stored_run_is_audited_resumed_and_audited_again(run_directory):
     assert resumed["committed_step_count"] == step_count + 2
     assert resumed["losses"][:step_count] == stored["losses"]
     assert resumed["workers"] == stored["workers"]
+    assert resumed["validation_loss"] is not None
     run_command("audit", run_directory.path)
 
 
@@ -121,7 +122,7 @@ def test_stored_run_exports_its_committed_weights(run_directory, tmp_path):
 
 
 def test_sample_ids_select_the_same_tokens(run_directory):
-    samples = Sampler(run_directory.read_config()).get_samples([0, 1, 1000])
+    samples = open_run_sampler(run_directory).get_samples([0, 1, 1000])
     assert samples.tolist() == read_json(run_directory.path / "samples.json")
 
 

@@ -5,7 +5,6 @@ import json
 import re
 import shutil
 
-from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.resources import reserve_addresses
@@ -19,6 +18,7 @@ from tests.compatibility.create_text_run import (
     list_settings_files,
     write_corpus,
 )
+from tests.data.revisions import open_run_sampler
 
 
 @contextlib.contextmanager
@@ -53,7 +53,7 @@ def test_run_that_reads_text_as_bytes_keeps_its_samples_and_its_revision(tmp_pat
         file.write_text(file.read_text().replace("data.bin", "corpus.txt"))
     with open_with_own_ports(path) as run:
         assert_run_resumes(run)
-        samples = Sampler(run.read_config()).get_samples([0, 1, 1000])
+        samples = open_run_sampler(run).get_samples([0, 1, 1000])
     assert samples.tolist() == json.loads((path / "samples.json").read_bytes())
     assert read_longest_ledger(run)[1].data.revision == 0
 

@@ -55,9 +55,9 @@ def test_fingerprint_covers_tokenized_text_between_the_blocks(tmp_path, monkeypa
         metadata = prepare_token_file([text_file], ReadOptions(), ByteTokenizer(), token_file)
         assert metadata.content_hash == blake3(token_file.read_bytes()).hexdigest()
         text, tokens = (Sampler(create_config(file)).version for file in (text_file, token_file))
-        assert text.sources == tokens.sources
+        assert text.is_same_data(tokens)
         fingerprints |= {text.fingerprint, tokens.fingerprint}
-    assert len(fingerprints) == 4
+    assert len(fingerprints) == 2
 
 
 @pytest.mark.parametrize("new_tokens", [TOKENS[::-1], TOKENS[:100]], ids=["same_size", "truncated"])

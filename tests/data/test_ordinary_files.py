@@ -1,8 +1,6 @@
 """Files as users store them are read whole and rightly, or refused with the cause."""
 
 import bz2
-import contextlib
-import itertools
 import json
 import lzma
 import os
@@ -22,9 +20,10 @@ from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import load_tokenizer
 from stagewise.data.version import check_data_version
 from stagewise.deployment.run_file import load_config
-from stagewise.protocol.records import DataVersion
+from stagewise.protocol.data_records import DataVersion
 from tests.cluster import invoke_command
 from tests.data.corpora import create_config, write_nanogpt_file, write_tokenizer
+from tests.data.revisions import Run, read_held_out_part, read_training_pass
 
 LINE = b'{"text": "a document"}\n'
 DOCUMENT = b"a document\0"
@@ -138,53 +137,24 @@ def test_directory_with_other_data(tmp_path, names, cause):
             check_data(create_config(tmp_path))
 
 
-def split_text_directory(tmp_path, fraction):
-    """Return the corpus, and the positions that training samples and held-out samples cover."""
-    for index in range(300):
-        (tmp_path / f"{index:03}.txt").write_text(random.Random(index).randbytes(40).hex())
+@pytest.mark.parametrize("fraction", [0.01, 0.1, 0.5])
+def test_both_parts_of_a_text_directory_have_their_end_tokens(tmp_path, fraction):
+    write_documents(tmp_path, range(1000), 25)
     sampler = check_data(create_config(tmp_path, validation_fraction=fraction, sequence_length=16))
-    corpus, positions = sampler.sources[0].shards[0].tokens.tobytes(), []
-    for samples in (sampler.get_samples(range(1600)), sampler.get_validation_samples(1600)):
-        starts = {corpus.index(sample.astype(np.uint8).tobytes()) for sample in samples}
-        positions.append({start + offset for start in starts for offset in range(17)})
-    return corpus, *positions
-
-
-@pytest.mark.parametrize("fraction", [0.01, 0.1, 0.5])
-def test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens(tmp_path, fraction):
-    corpus, training, held_out = split_text_directory(tmp_path, fraction)
-    assert training.isdisjoint(held_out)
-    assert len(training) > len(corpus) - 2 * len(held_out) - 16
-    expected_count = fraction * 300 * (81 // 17)
-    assert len(held_out) / 17 == pytest.approx(expected_count, abs=2 * expected_count**0.5)
-    end_token_count = sum(corpus[position] == 0 for position in training)
-    assert end_token_count / 300 > 0.9 * len(training) / len(corpus)
-    assert end_token_count == pytest.approx(300 * (1 - fraction), rel=0.1)
-
-
-@pytest.mark.parametrize("fraction", [0.01, 0.1, 0.5])
-def test_split_of_text_omits_only_a_partial_window_after_each_held_out_one(tmp_path, fraction):
-    corpus, training, held_out = split_text_directory(tmp_path, fraction)
-    for previous, position in itertools.pairwise([-1, *sorted(training | held_out), len(corpus)]):
-        max_unused_count = 16 if previous == -1 or previous in held_out else 0
-        assert position - previous - 1 <= max_unused_count
-
-
-def test_split_of_text_holds_out_end_tokens(tmp_path):
-    corpus, _, held_out = split_text_directory(tmp_path, 0.1)
-    assert any(corpus[position] == 0 for position in held_out)
+    parts = read_training_pass(sampler), read_held_out_part(sampler)
+    assert sum(map(len, parts)) >= 51_000 // 16 - 1
+    assert len(parts[1]) * 16 / 51 == pytest.approx(
+        1000 * fraction, abs=2 * (1000 * fraction) ** 0.5
+    )
+    for samples in parts:
+        assert (samples[:, 1:] == 0).sum() == pytest.approx(len(samples) * 16 / 51, abs=1)
 
 
 def test_text_directory_holds_out_a_part_of_each_file(tmp_path):
-    (tmp_path / "a.txt").write_text("a" * 900 + "A" * 99)
-    (tmp_path / "z.txt").write_text("z" * 900 + "Z" * 99)
-    config = create_config(tmp_path)
-    sampler = Sampler(config)
-    held_out = sampler.get_validation_samples(220).astype(np.uint8).tobytes().lower()
+    for name, letters in (("a.txt", "abcd"), ("z.txt", "wxyz")):
+        (tmp_path / name).write_text("".join(random.Random(0).choices(letters, k=50_000)))
+    held_out = read_held_out_part(Sampler(create_config(tmp_path))).astype(np.uint8).tobytes()
     assert held_out.count(b"a") == pytest.approx(held_out.count(b"z"), rel=0.2)
-    stored = Sampler(replace(config, data=replace(config.data, reader_version=1)))
-    assert set(stored.get_validation_samples(50).flat) == set(b"zZ")
-    assert stored.version.fingerprint != sampler.version.fingerprint
 
 
 def test_added_token_cannot_have_two_meanings(tmp_path):
@@ -230,7 +200,9 @@ def test_edit_of_one_token_of_a_large_file_is_refused(tmp_path, monkeypatch):
     edited = Sampler(create_config(path)).version
     with pytest.raises(DataError, match="differs from the run's"):
         check_data_version(recorded, edited)
-    check_data_version(DataVersion(0, recorded.fingerprint, recorded.token_count), edited)
+    check_data_version(
+        DataVersion(0, recorded.released_fingerprints[0], recorded.token_count), edited
+    )
 
 
 def test_token_file_does_not_hide_the_directory_of_its_name(tmp_path):
@@ -251,32 +223,12 @@ def test_explicit_byte_order_keeps_no_mark(tmp_path):
     assert prepare_tokens(path, "--encoding=utf-16-le").read_bytes() == b"text\0"
 
 
-def test_stored_run_selects_and_refuses_the_same_files_as_before(tmp_path):
-    def open_source(path):
-        config = create_config(path)
-        return Sampler(replace(config, data=replace(config.data, reader_version=1)))
-
-    (directory := tmp_path / "web").mkdir()
-    for name in ("a.jsonl", "a.jsonl.1"):
-        (directory / name).write_bytes(LINE * 50)
-    assert open_source(directory).version.token_count == len(DOCUMENT * 50)
-    write_nanogpt_file(directory / "val.bin", range(100))
-    with pytest.raises(DataError, match="evaluation data"):
-        open_source(directory)
-    write_nanogpt_file(tmp_path / "web.bin", range(200))
-    assert open_source(directory).version.token_count == 200
-
-
-def test_revision_neither_holds_out_trained_tokens_nor_changes_to_bytes(tmp_path):
+def test_revision_cannot_change_to_bytes(tmp_path):
     tokens = write_nanogpt_file(tmp_path / "a.bin", range(1000))
     (text := tmp_path / "b.txt").write_bytes(LINE * 50)
     recorded = Sampler(create_config(tokens)).version
-    for config, cause in [
-        (create_config(tokens, validation_fraction=0.5), "cannot rise"),
-        (create_config(text), "another tokenizer"),
-    ]:
-        with pytest.raises(DataError, match=cause):
-            check_data_version(recorded, replace(Sampler(config).version, revision=1))
+    with pytest.raises(DataError, match="another tokenizer"):
+        check_data_version(recorded, replace(Sampler(create_config(text)).version, revision=1))
 
 
 @pytest.mark.parametrize("pattern", ["*", "*.jsonl"])
@@ -345,53 +297,9 @@ def test_added_text_files_move_no_trained_token_into_the_held_out_part(tmp_path,
     assert not [part for part in parts if part in trained]
 
 
-@pytest.mark.parametrize("is_text", [False, True])
-def test_added_file_does_not_allow_a_larger_validation_fraction(tmp_path, is_text):
-    def write_file(index):
-        if is_text:
-            write_documents(tmp_path, [index], 500)
-        else:
-            write_nanogpt_file(tmp_path / f"{index:03}.bin", range(index, 2000, 2))
-
-    def revise_data():
-        version = Sampler(create_config(tmp_path, validation_fraction=0.5)).version
-        check_data_version(recorded, replace(version, revision=1))
-
-    write_file(1)
-    recorded = Sampler(create_config(tmp_path)).version
-    write_file(0)
-    with pytest.raises(DataError, match="cannot rise"):
-        revise_data()
-    next(tmp_path.glob("001.*")).unlink()
-    revise_data()
-
-
-def read_stored_source(path):
-    config = create_config(path)
-    return Sampler(replace(config, data=replace(config.data, reader_version=1))).sources[0].shards
-
-
-@pytest.mark.parametrize("name", ["web.jsonl.00", "wiki_00", "web.jsonlines"])
-def test_stored_run_keeps_reading_an_unknown_suffix_as_text(tmp_path, name):
-    (tmp_path / name).write_bytes(LINE * 50)
-    (tmp_path / "broken").symlink_to("absent")
-    [shard] = read_stored_source(tmp_path / "*")
-    assert shard.tokens.tobytes() == LINE * 50 + b"\0"
-
-
-def test_stored_run_keeps_the_fingerprint_of_linked_token_files(tmp_path):
-    write_tokenizer(tmp_path / "tokenizer")
-    (tmp_path / "a.jsonl").write_bytes(LINE * 50)
-    file = prepare_tokens(tmp_path / "a.jsonl", "--tokenizer", tmp_path / "tokenizer")
-    (tmp_path / "link.bin").symlink_to(file)
-    [shard] = read_stored_source(tmp_path / "link.bin")
-    assert (shard.tokens.tobytes(), shard.metadata) == (file.read_bytes(), None)
-
-
 def test_second_name_of_a_token_file_does_not_repeat_it(tmp_path):
     write_nanogpt_file(tmp_path / "web.bin", range(1000))
     (tmp_path / "latest").symlink_to("web.bin")
-    assert len(read_stored_source(tmp_path)) == 1
     assert check_data(create_config(tmp_path)).version.token_count == 1000
 
 
@@ -417,15 +325,6 @@ def test_second_text_file_moves_no_trained_token_into_the_held_out_part(tmp_path
     assert not [sample for sample in held_out if sample[:8].tobytes() in trained]
 
 
-def test_many_short_documents_do_not_allow_a_larger_validation_fraction(tmp_path):
-    write_documents(tmp_path, range(2), 50_000)
-    recorded = Sampler(create_config(tmp_path)).version
-    (tmp_path / "a.jsonl").write_text("".join(f'{{"text": "{row}"}}\n' for row in range(5000)))
-    version = Sampler(create_config(tmp_path, validation_fraction=0.5)).version
-    with pytest.raises(DataError, match="cannot rise"):
-        check_data_version(recorded, replace(version, revision=1))
-
-
 def test_tokenizer_without_an_unknown_token_prepares_the_text_that_it_covers(tmp_path):
     model = tokenizers.models.Unigram([("</s>", 0.0), ("a", -1.0), ("b", -1.0)])
     tokenizers.Tokenizer(model).save(str(tmp_path / "tokenizer.json"))
@@ -434,18 +333,10 @@ def test_tokenizer_without_an_unknown_token_prepares_the_text_that_it_covers(tmp
     assert np.fromfile(file, "<u2").tolist() == [1, 2, 2, 1, 0]
 
 
-def test_revision_cannot_split_the_same_tokens_differently(tmp_path):
-    write_documents(tmp_path, [0], 2000)
-    config = create_config(text := tmp_path / "000.txt")
-    stored_config = replace(config, data=replace(config.data, reader_version=1))
-    for old, new in [(config, create_config(prepare_tokens(text))), (stored_config, config)]:
-        with pytest.raises(DataError, match="another held-out part"):
-            check_data_version(Sampler(old).version, replace(Sampler(new).version, revision=1))
-
-
 def count_trained_held_out_samples(old_config, new_config):
-    trained = Sampler(old_config).get_samples(range(1000)).astype(np.uint8).tobytes()
-    held_out = Sampler(new_config).get_validation_samples(60).astype(np.uint8)
+    run = Run()
+    trained = run.train_revision(old_config).get_samples(range(1000)).astype(np.uint8).tobytes()
+    held_out = run.train_revision(new_config).get_validation_samples(60).astype(np.uint8)
     return sum(
         sample[:8].tobytes() in trained or sample[8:].tobytes() in trained for sample in held_out
     )
@@ -468,37 +359,13 @@ def test_prepared_copy_of_grown_text_holds_out_no_trained_text(tmp_path):
     old, new = (
         create_config(path, sequence_length=16) for path in (directory, prepare_tokens(grown))
     )
-    with contextlib.suppress(DataError):
-        check_data_version(Sampler(old).version, replace(Sampler(new).version, revision=1))
-        assert not count_trained_held_out_samples(old, new)
+    assert not count_trained_held_out_samples(old, new)
 
 
-AT_THE_OLD_END = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The last window moves."
-)
-
-
-@pytest.mark.parametrize(
-    "old_length", [4000, *(pytest.param(length, marks=AT_THE_OLD_END) for length in (4126, 4141))]
-)
+@pytest.mark.parametrize("old_length", [4000, 4126, 4141])
 def test_appended_text_moves_no_trained_token_into_the_held_out_part(tmp_path, old_length):
     text = random.Random(0).randbytes(4000).hex()
     for name, length in [("a.txt", old_length), ("b.txt", 6000)]:
         (tmp_path / name).write_text(text[:length])
     configs = (create_config(tmp_path / name, sequence_length=16) for name in ("a.txt", "b.txt"))
     assert not count_trained_held_out_samples(*configs)
-
-
-def test_stored_run_keeps_an_empty_gzip_file_and_a_second_byte_order_mark(tmp_path):
-    (tmp_path / "a.txt.gz").touch()
-    (tmp_path / "b.txt").write_bytes(2 * "\ufeff".encode() + LINE * 50)
-    [shard] = read_stored_source(tmp_path)
-    assert shard.tokens.tobytes() == "\ufeff".encode() + LINE * 50 + b"\0"
-
-
-def test_stored_run_keeps_brackets_as_a_pattern(tmp_path):
-    for name, content in (("part1", LINE), ("part[1]", DOCUMENT[:-1])):
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "a.txt").write_bytes(content * 50)
-    [shard] = read_stored_source(tmp_path / "part[1]/*.txt")
-    assert shard.tokens.tobytes() == LINE * 50 + b"\0"

@@ -3,7 +3,8 @@
 from msgspec.structs import replace
 
 from stagewise.data.sampler import Sampler
-from stagewise.protocol.records import DataVersion, Epoch, Rollback
+from stagewise.protocol.data_records import DataVersion
+from stagewise.protocol.records import Epoch, Rollback
 from tests.data.corpora import create_config, write_nanogpt_file
 from tests.storage.records import create_commit, create_first_records, create_state
 
@@ -63,6 +64,7 @@ def test_lower_validation_fraction_applies_from_the_next_pass(tmp_path):
     state.apply(create_commit(state))
     state.apply(Epoch(3, "coordinator-0", data=replace(new.version, revision=1)))
     new.follow_periods(state.data_periods)
-    offsets = new.get_samples(range(624 + 1124))[:, 0].tolist()
-    assert offsets[:624] == old.get_samples(range(624))[:, 0].tolist()
-    assert sorted(offsets[624:]) == list(range(0, 8 * 1124, 8))
+    (old_count,), (new_count,) = old.count_training_samples(), new.count_training_samples()
+    offsets = new.get_samples(range(old_count + new_count))[:, 0].tolist()
+    assert offsets[:old_count] == old.get_samples(range(old_count))[:, 0].tolist()
+    assert len(set(offsets[old_count:])) == new_count > 1.5 * old_count

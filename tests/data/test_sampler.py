@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from stagewise.config import RunConfig
-from stagewise.data import sources
 from stagewise.data.checks import check_data, find_run_tokenizer
 from stagewise.data.errors import DataError
 from stagewise.data.mixture import Mixture
@@ -21,7 +20,6 @@ from tests.data.corpora import (
 
 @pytest.fixture
 def token_file(tmp_path):
-    """901 training tokens, which are 112 windows, and 100 held-out tokens."""
     return write_nanogpt_file(tmp_path / "train.bin", range(1001))
 
 
@@ -55,9 +53,10 @@ def test_sample_depends_only_on_seed_and_id(token_file):
 
 
 def test_each_pass_uses_every_label_once_in_a_new_order(token_file):
-    first, second = np.split(Sampler(create_config(token_file)).get_samples(range(224)), 2)
+    sampler = Sampler(create_config(token_file, validation_fraction=0))
+    first, second = np.split(sampler.get_samples(range(250)), 2)
     for samples in (first, second):
-        assert sorted(samples[:, 1:].flat) == list(range(1, 897))
+        assert sorted(samples[:, 1:].flat) == list(range(1, 1001))
     assert (first != second).any()
 
 
@@ -70,7 +69,7 @@ def test_held_out_tokens_are_never_trained_on(tmp_path, validation_fraction):
         for seed in (0, 1)
     )
     held_out = first.get_validation_samples(500)
-    assert (np.diff(held_out) == 1).all()
+    assert (np.diff(first.get_samples(range(1000))) == 1).all()
     assert set(held_out.flat).isdisjoint(first.get_samples(range(1000)).flat)
     assert (held_out == second.get_validation_samples(500)).all()
 
@@ -82,9 +81,9 @@ def test_mixture_follows_weights_and_each_source_has_its_own_passes(tmp_path):
     ]
     sampler = Sampler(create_config(*zip(paths, weights, strict=True)))
     starts = sampler.get_samples(range(1200))[:, 0]
-    for index in range(3):
+    for index, count in enumerate(sampler.count_training_samples()):
         own_starts = starts[starts // 2000 == index]
-        assert len(set(own_starts[:112])) == 112
+        assert len(set(own_starts[:count])) == count
     for first_id in (0, 12345, 10**15):
         counts = np.bincount(sampler.get_samples(range(first_id, first_id + 100))[:, 0] // 2000)
         assert np.abs(counts - 100 * np.array(weights)).max() <= 2
@@ -155,7 +154,7 @@ def test_megatron_pair_is_found_by_any_of_its_names(tmp_path, name):
 def test_directory_with_evaluation_data_is_refused(tmp_path, token_file):
     write_nanogpt_file(tmp_path / "fineweb_val_000000.bin", range(100))
     with pytest.raises(DataError, match=r"fineweb_val_000000\.bin.*\*train\*"):
-        Sampler(create_config(tmp_path))
+        check_data(create_config(tmp_path))
 
 
 def test_token_beyond_the_vocabulary_is_refused(token_file):
@@ -166,7 +165,9 @@ def test_token_beyond_the_vocabulary_is_refused(token_file):
 def test_late_token_beyond_the_vocabulary_is_found_by_the_scan_and_never_returned(tmp_path):
     tokens = np.full(100_000, 7)
     tokens[80_000] = 256
-    config = create_config(write_nanogpt_file(tmp_path / "a.bin", tokens), vocabulary_size=256)
+    config = create_config(
+        write_nanogpt_file(tmp_path / "a.bin", tokens), vocabulary_size=256, validation_fraction=0
+    )
     with pytest.raises(DataError, match="token ID 256"):
         check_data(config)
     sampler = Sampler(config)
@@ -183,13 +184,6 @@ def test_short_corpus_is_refused(tmp_path, token_count):
 def test_missing_source_is_refused(tmp_path):
     with pytest.raises(DataError, match=r"absent\.bin does not exist"):
         Sampler(create_config(tmp_path / "absent.bin"))
-
-
-def test_large_text_source_is_referred_to_prepare_data(tmp_path, monkeypatch):
-    monkeypatch.setattr(sources, "MAX_IN_MEMORY_CHARACTER_COUNT", 100)
-    (tmp_path / "a.txt").write_text("x" * 101)
-    with pytest.raises(DataError, match="prepare-data"):
-        Sampler(create_config(tmp_path / "a.txt"))
 
 
 def test_validation_without_held_out_data_is_refused(token_file):

@@ -1,5 +1,6 @@
 import functools
 import gzip
+import struct
 
 import numpy as np
 import pytest
@@ -135,3 +136,25 @@ def test_written_index_has_the_megatron_layout(tmp_path):
     expected = write_megatron_file(tmp_path / "a.bin", DOCUMENTS).with_suffix(".idx")
     write_megatron_index(tmp_path / "b.idx", np.dtype("<i4"), np.array([30, 1, 69], np.int32))
     assert (tmp_path / "b.idx").read_bytes() == expected.read_bytes()
+
+
+@pytest.mark.parametrize(("dtype_code", "dtype"), [(8, "<u2"), (4, "<i4")])
+@pytest.mark.parametrize("padding_length", [0, 10_000])
+def test_litgpt_file_loses_its_header_and_padding(tmp_path, dtype_code, dtype, padding_length):
+    expected = [*range(10, 500), 1]
+    tokens = np.array(expected + [1] * padding_length, dtype)
+    content = struct.pack("<7sQBQ", b"LITPKDS", 1, dtype_code, len(tokens)) + tokens.tobytes()
+    (path := tmp_path / "train_0000000000.bin").write_bytes(content)
+    assert open_token_file(path).tolist() == expected
+    path.write_bytes(content[:-4])
+    with pytest.raises(DataError, match="is truncated"):
+        open_token_file(path)
+
+
+def test_litdata_chunk_is_refused(tmp_path):
+    header = np.array([2, 16, 1016, 2016], "<u4")
+    (path := tmp_path / "chunk-0-0.bin").write_bytes(
+        header.tobytes() + np.arange(1000, dtype="<u2").tobytes()
+    )
+    with pytest.raises(DataError, match="LitData"):
+        open_token_file(path)

@@ -9,7 +9,6 @@ from stagewise.cli.formatting import print_pending_changes
 from stagewise.cli.options import override_option, pass_run_directory
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
-from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import call_leader, request_change
 from stagewise.deployment.errors import DeploymentError
@@ -111,11 +110,11 @@ def _check_file_edits(run_directory: RunDirectory, config: RunConfig) -> None:
         cluster = extend_cluster(previous.cluster, config.cluster.verifiers)
         _check_node_settings(replace(previous, cluster=cluster, model=config.model), config)
     elif run_directory.has_ledger():
-        from stagewise.data.sampler import Sampler
+        from stagewise.deployment.run_data import open_sampler
 
         recorded = read_longest_ledger(run_directory)[1].data
         with contextlib.suppress(CheckpointError, DataError):  # The files may be elsewhere.
-            version = Sampler(resolve_checkpoint(run_directory, config)).version
+            version = open_sampler(run_directory, config).version
             if recorded and not version.is_same_data(recorded):
                 raise DeploymentError(
                     f"[data] in {run_directory.run_file} differs from the run's data. It applies "

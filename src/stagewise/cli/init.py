@@ -18,8 +18,7 @@ from stagewise.cli.options import (
     outdated_option,
     override_option,
 )
-from stagewise.config import DataConfig, RunConfig
-from stagewise.data.errors import DataError
+from stagewise.config import RunConfig
 from stagewise.deployment.arguments import (
     has_argument_history,
     resolve_arguments,
@@ -29,33 +28,19 @@ from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
     has_started,
     replace_checkpoint,
-    resolve_checkpoint,
     store_checkpoint_metadata,
 )
-from stagewise.deployment.earlier_data import (
-    can_differ_without_rewrite,
-    check_changed_data,
-    compute_remaining_versions,
-    find_recorded_versions,
-)
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.expected_data import (
-    TrainedData,
-    check_trained_data,
-    read_trained_data,
-    store_data_version,
-    store_expected_data,
-    store_trained_data,
-)
+from stagewise.deployment.expected_data import read_data_version
 from stagewise.deployment.launch_settings import list_quorum_overrides, restore_quorum
+from stagewise.deployment.lineage import INITIAL_WEIGHTS_NAME, Lineage, read_lineage, store_lineage
 from stagewise.deployment.provisioning import provision_bundles
-from stagewise.deployment.quorum_read import read_current_state
+from stagewise.deployment.quorum_read import open_ledger, read_current_state
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.deployment.run_file import list_explicit_keys, load_config
+from stagewise.deployment.run_file import load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
-from stagewise.protocol.records import DataVersion
 from stagewise.protocol.settings import flatten_config
 
 FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410}
@@ -121,8 +106,8 @@ def command(
 
     After you edit DIR/run.toml, run `stagewise init DIR` again to update the bundles.
     """
-    from stagewise.data.checks import check_data
     from stagewise.deployment.config_warnings import find_config_warnings
+    from stagewise.deployment.run_data import prepare_sampler, publish_data
 
     directory = directory_argument or directory_option
     if directory is None:
@@ -135,12 +120,12 @@ def command(
     base = _read_base_config(run_directory)
     is_started = has_started(run_directory)
     has_history = is_started or has_argument_history(run_directory)
-    trained_data = read_trained_data(run_directory)
+    lineage = None
     for key, arguments in hosts.items():
         if arguments:
             overrides += (_format_addresses(key, arguments),)
     if from_run:
-        base, required, source_data = _export_initial_weights(
+        base, required, lineage = _export_initial_weights(
             RunDirectory(from_run), from_step, run_directory, allows_outdated
         )
         overrides = (*required, *overrides)
@@ -161,15 +146,6 @@ def command(
         run_directory, base if has_history else None, config, run_file, own_overrides, forced_keys
     )
     config = resolved.config
-    if (
-        base
-        and from_run
-        and "data.reader_version" not in list_explicit_keys(run_file, overrides)
-        and _replaces_stored_data(base, config)
-    ):
-        config = replace(
-            config, data=replace(config.data, reader_version=DataConfig().reader_version)
-        )
     if base and from_run and config.model.checkpoint != base.model.checkpoint:
         raise click.UsageError("--from-run sets model.checkpoint.")
     if added_verifiers:
@@ -181,35 +157,37 @@ def command(
         resolved.record_added_verifiers(added[len(config.cluster.verifiers) :])
         override = _format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
-    if from_run:
-        source = RunDirectory(from_run)
-        source_config = resolve_checkpoint(source, source.read_config())
-        latest = _describe_trained_data(source_data, source_config, config)
-        trained_data = [*read_trained_data(source), *latest]
-        if latest:
-            config = _select_text_split(trained_data, config)
-    elif trained_data and not is_started:
-        config = _select_text_split(trained_data, config)
     config = prepare_update(run_directory, config)
-    if is_started:  # The first revision after an upgrade adds the data that it replaces.
-        trained_data = read_trained_data(run_directory)
     metadata_location = find_checkpoint_metadata(run_directory, config)
     if config.model.checkpoint and not is_started:
         check_checkpoint_weights(config.model)
-    sampler = check_data(replace_checkpoint(config, metadata_location))
-    check_trained_data(trained_data, sampler)
+    lineage = lineage or read_lineage(run_directory, config)
     previous = _read_provisioned_config(run_directory, base) if is_started and base else None
     is_new_data = previous is None or previous.data.revision != config.data.revision
+    data_config = replace_checkpoint(config, metadata_location)
+    sampler = prepare_sampler(run_directory, data_config, lineage, is_new_data)
+    stored = read_data_version(run_directory, config.data.revision)
+    is_edited = bool(stored and not is_new_data and not sampler.version.is_same_data(stored))
+    if is_edited:  # The ledger may not have this revision yet.
+        sampler = prepare_sampler(run_directory, data_config, lineage, is_new_data=True)
+    if is_started and (is_new_data or is_edited):  # The warnings depend on the earlier revisions.
+        with open_ledger(_get_provisioned_directory(run_directory), accepts_backup=True) as ledger:
+            if ledger.state.data:
+                sampler.follow_periods(ledger.state.plan_data_periods(sampler.version))
     run_id = provision_bundles(run_directory, config).run_id
-    if trained_data:
-        store_trained_data(run_directory, config, trained_data)
+    store_lineage(run_directory, lineage)
     resolved.store_history(run_directory)
     for message in resolved.messages:
         click.echo(message)
-    store_expected_data(run_directory, config, sampler.version)
-    store_data_version(run_directory, sampler.version, is_new_data)
+    bundled_paths = publish_data(run_directory, config, sampler, is_new_data)
     store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
+    if not is_started:
+        click.echo(
+            f"A step has {config.training.microbatch_count:,} sequences of "
+            f"{config.model.sequence_length:,} tokens. model.sequence_length cannot change after "
+            "the start.\n"
+        )
     if metadata_location and has_tied_embeddings(metadata_location):
         added_count = config.model.vocabulary_size * config.model.hidden_size
         click.echo(
@@ -220,7 +198,7 @@ def command(
     if added_verifiers:
         click.echo(ADDITION_STEPS.format(directory=run_directory.path))
     else:
-        click.echo(_format_next_steps(run_directory, config))
+        click.echo(_format_next_steps(run_directory, config, bundled_paths))
     for warning in find_config_warnings(config, sampler):
         click.secho(f"\nWarning: {warning}", fg="yellow", err=True)
 
@@ -232,10 +210,15 @@ def _read_base_config(run_directory: RunDirectory) -> RunConfig | None:
     return load_config(run_directory.run_file) if is_new else run_directory.read_config()
 
 
+def _get_provisioned_directory(run_directory: RunDirectory) -> RunDirectory:
+    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    return bundle if bundle.run_file.exists() else run_directory
+
+
 def _read_provisioned_config(run_directory: RunDirectory, base: RunConfig) -> RunConfig:
     """Return the bundles' settings, which lack the operator's edits of `base`, or else `base`."""
-    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
-    return bundle.read_config() if bundle.run_file.exists() else base
+    directory = _get_provisioned_directory(run_directory)
+    return base if directory is run_directory else directory.read_config()
 
 
 def _list_model_edits(run_directory: RunDirectory, base: RunConfig) -> list[str]:
@@ -270,42 +253,16 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
     return addresses
 
 
-def _replaces_stored_data(base: RunConfig, config: RunConfig) -> bool:
-    """Only data that the weights may have been trained on needs its earlier held-out split."""
-    from stagewise.data.sampler import Sampler
-
-    if base.data.reader_version > 1:
-        return False
-    try:
-        hashes = set(Sampler(base).version.prefix_hashes)
-    except DataError:  # The files have moved, perhaps to the new sources.
-        return False
-    return hashes.isdisjoint(Sampler(config).version.prefix_hashes)
-
-
-def _select_text_split(trained_data: list[TrainedData], config: RunConfig) -> RunConfig:
-    """Set `data.split_length` to that of the last run that had some of the text, or to 0."""
-    from stagewise.data.sampler import Sampler
-
-    lengths = [item.split_length or item.sequence_length + 1 for item in trained_data]
-    if config.data.split_length not in (0, *lengths):  # The operator has set it.
-        return config
-    hashes, split_length = set(Sampler(config).version.prefix_hashes), 0
-    for item, length in zip(trained_data, lengths, strict=True):
-        if item.version.text_sources and not hashes.isdisjoint(item.version.prefix_hashes):
-            split_length = length
-    return replace(config, data=replace(config.data, split_length=split_length))
-
-
 def _export_initial_weights(
     source: RunDirectory, step: int | None, run_directory: RunDirectory, allows_outdated: bool
-) -> tuple[RunConfig, list[str], DataVersion | None]:
-    """Return the settings of `source`, the overrides that outrank a run file, and its data."""
+) -> tuple[RunConfig, list[str], Lineage]:
+    """Return the settings of `source`, the overrides that outrank a run file, and the lineage."""
     from stagewise.deployment.committed_model import open_committed_model
+    from stagewise.deployment.run_data import extend_lineage
 
     if run_directory.list_credential_names():
         raise DeploymentError(f"{run_directory.path} already holds a run. Use a new directory.")
-    checkpoint = run_directory.path.resolve() / "initial-weights"
+    checkpoint = run_directory.path.resolve() / INITIAL_WEIGHTS_NAME
     if checkpoint.exists():
         raise DeploymentError(f"{checkpoint} exists. Move it away, or use a new directory.")
 
@@ -319,27 +276,20 @@ def _export_initial_weights(
     state = read_current_state(source, allows_outdated)
     config = state.resolve_config(source.read_config())
     config = replace_history(restore_quorum(source, config), ())
+    # Another `model.sequence_length` would otherwise cut the same text into other segments.
+    split_length = config.data.split_length or config.model.sequence_length + 1
+    config = replace(config, data=replace(config.data, split_length=split_length))
     # With the same seed, the new run would repeat the samples of the first steps.
     overrides = [
         f"model.checkpoint={format_value(str(checkpoint))}",
         f"training.seed={config.training.seed + 1}",
     ]
-    rate = f"optimizer.learning_rate={config.optimizer.learning_rate}"
-    return load_config(overrides=[*overrides, rate], base=config), overrides, state.data
-
-
-def _describe_trained_data(
-    recorded: DataVersion | None, source: RunConfig, config: RunConfig
-) -> list[TrainedData]:
-    """The files, at either run's paths, supply what the ledger of an earlier release lacks."""
-    if recorded and recorded.sources:
-        versions = [recorded]
-    elif not (versions := find_recorded_versions(recorded, source, config.data.sources)):
-        check_changed_data(source, config)
-        is_changed = recorded is not None and not can_differ_without_rewrite(recorded, source)
-        versions = compute_remaining_versions(recorded, source, is_changed)
-    lengths = source.model.sequence_length, source.data.split_length
-    return [TrainedData(version, *lengths) for version in versions]
+    kept = (
+        f"optimizer.learning_rate={config.optimizer.learning_rate}",
+        f"model.sequence_length={config.model.sequence_length}",
+    )
+    lineage = extend_lineage(source, state, model.step)
+    return load_config(overrides=[*overrides, *kept], base=config), overrides, lineage
 
 
 def _print_requirements(config: RunConfig) -> None:
@@ -357,13 +307,19 @@ def _print_requirements(config: RunConfig) -> None:
     click.echo("A verifier that takes over a lost one's stages needs room for those as well.")
 
 
-def _format_next_steps(run_directory: RunDirectory, config: RunConfig) -> str:
+def _format_next_steps(
+    run_directory: RunDirectory, config: RunConfig, bundled_paths: set[str]
+) -> str:
     directory, bundles = run_directory.path, run_directory.bundles_directory
     lines = ["", "Next:"]
     lines.append(f"- To change a setting or an address, edit {run_directory.run_file} and run")
     lines.append(f"  `stagewise init {directory}` again.")
     lines.append(f"- Copy each directory in {bundles} to its machine. Each holds the run's secret.")
-    lines += [f"- Each coordinator must have {source.path}" for source in config.data.sources]
+    lines += [
+        f"- Each coordinator must have {source.path}"
+        for source in config.data.sources
+        if source.path not in bundled_paths
+    ]
     if config.model.checkpoint and run_directory.new_run_marker.exists():
         lines.append(f"- Each verifier must have access to {config.model.checkpoint}")
     lines.append("- Run `stagewise coordinator BUNDLE` or `stagewise verifier BUNDLE` there.")

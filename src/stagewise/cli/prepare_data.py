@@ -84,11 +84,11 @@ def command(
     Each INPUT is a file, a directory or a quoted glob pattern. Text and JSON Lines may be
     compressed (.gz, .bz2, .xz, .zst).
     """
-    from stagewise.data.preparation import METADATA_SUFFIX
+    from stagewise.data.preparation import TOKEN_FILE_SUFFIXES
     from stagewise.data.tokenizer import load_tokenizer
 
     output_file = output if output.suffix == ".bin" else output.with_name(f"{output.name}.bin")
-    for path in map(output_file.with_suffix, (".bin", ".idx", METADATA_SUFFIX)):
+    for path in map(output_file.with_suffix, TOKEN_FILE_SUFFIXES[::-1]):
         if path.exists() and not overwrite:
             raise click.ClickException(f"{path} exists. Give --overwrite to replace it.")
     options = ReadOptions(format_name, field, encoding)

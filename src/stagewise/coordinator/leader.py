@@ -212,6 +212,8 @@ class Leader:
             self._sampler.follow_periods(state.data_periods)
             uplink = compute_typical_uplink(self._list_stage_reports())
             plan = self._window.plan_attempt(state, self._config, uplink)
+            if not self._sampler.has_held_out_samples:
+                plan = plan._replace(held_out_count=0)
             context = (self._host, self._config, self._ledger, self._peers, self._health)
             self._window.open_attempt(Attempt(*context, self.strikes, self._sampler, plan), group)
             if (depth := compute_depth(training, plan.id.step)) > 1:

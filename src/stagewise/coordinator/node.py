@@ -122,6 +122,7 @@ class Coordinator:
                 logger.info("leading in epoch %d", self._ledger.state.epoch)
                 cluster = select_members(self._config.cluster, self._ledger.state.verifiers)
                 config = replace(self._config, cluster=cluster)
+                self._sampler.follow_periods(self._ledger.state.data_periods)
                 self._leader = Leader(self._host, config, self._ledger, self._peers, self._sampler)
                 self._command_order.begin_term()
                 delay_seconds = 0.0
@@ -175,6 +176,7 @@ class Coordinator:
             state, config, run_state, unix_time, stalls, reports, is_rejoining
         )
         warnings = (*self._ledger.list_conflicts(), *leader.list_faults(), *status.warnings)
+        warnings += tuple(self._sampler.list_warnings())
         if run_state in ("paused", "finished") and (cause := self._ledger.stall_cause):
             warnings += (f"the ledger cannot confirm records: {cause}",)
         if is_change_ignored(self._config, state.settings):

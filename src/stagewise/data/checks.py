@@ -1,9 +1,11 @@
 """Checks a run's data completely before the run starts, and finds the run's tokenizer."""
 
 import contextlib
+from collections.abc import Callable, Container
 
 from stagewise.config import RunConfig
 from stagewise.data.directory_contents import (
+    check_evaluation_data,
     check_omitted_directories,
     check_omitted_documents,
     check_repeated_files,
@@ -12,8 +14,8 @@ from stagewise.data.documents import ReadOptions, find_document_files
 from stagewise.data.errors import DataError
 from stagewise.data.fingerprint import hash_added_token
 from stagewise.data.preparation import TokenFileMetadata, read_metadata
-from stagewise.data.sampler import Sampler, check_token_range
-from stagewise.data.sources import Shard, find_token_files
+from stagewise.data.sampler import Sampler
+from stagewise.data.sources import Shard, Source, check_token_range, find_token_files
 from stagewise.data.tokenizer import (
     BYTES_NAME,
     ByteTokenizer,
@@ -23,29 +25,34 @@ from stagewise.data.tokenizer import (
     load_tokenizer,
 )
 from stagewise.data.version import has_changed_token
-from stagewise.protocol.records import DataVersion
+from stagewise.protocol.data_records import DataVersion
 
 SCAN_TOKEN_COUNT = 1 << 20
+MAX_UNUSED_FRACTION = 0.1
 SAME_TOKENIZER_ADVICE = "Tokenize every source with the same `stagewise prepare-data --tokenizer`."
 
 
-def check_data(config: RunConfig) -> Sampler:
+def check_data(
+    config: RunConfig, open_sampler: Callable[[RunConfig], Sampler] = Sampler
+) -> Sampler:
     """Returns the sampler. Raises `DataError` for any problem that the run would meet later.
 
-    Token files without metadata are scanned in full, so this is for the creation of a run. A
+    Token files without metadata are scanned in full, so this is for data that is new to a run. A
     restarting coordinator needs only the checks of `Sampler`.
     """
-    sampler = Sampler(config)
+    for path in (source.path for source in config.data.sources):
+        token_files = find_token_files(path)
+        files = token_files or find_document_files(path, ReadOptions())[0]
+        check_evaluation_data(path, files)
+        if token_files:
+            check_omitted_documents(path, token_files)
+        check_omitted_directories(path, files)
+        check_repeated_files(path, files)
+    sampler = open_sampler(config)
     shards = [shard for source in sampler.sources for shard in source.shards]
     _check_tokenizers(config, shards)
-    for source in config.data.sources if config.data.reader_version > 1 else ():
-        if token_files := find_token_files(source.path, config.data.reader_version):
-            check_omitted_documents(source.path, token_files)
-        files = token_files or find_document_files(source.path, ReadOptions())[0]
-        check_omitted_directories(source.path, files)
-        check_repeated_files(source.path, files)
-    if config.data.reader_version > 1:
-        sampler.check_short_files()
+    for source in sampler.sources:
+        _check_short_files(source, config.model.sequence_length)
     for shard in shards:
         if shard.metadata is None:
             for start in range(0, len(shard.tokens), SCAN_TOKEN_COUNT):
@@ -54,14 +61,18 @@ def check_data(config: RunConfig) -> Sampler:
     return sampler
 
 
-def find_run_tokenizer(config: RunConfig) -> Tokenizer | None:
-    """Returns the tokenizer of the checkpoint, else that of the data, or None if it is unknown."""
+def find_run_tokenizer(config: RunConfig, text_paths: Container[str] = ()) -> Tokenizer | None:
+    """Returns the tokenizer of the checkpoint, else that of the data, or None if it is unknown.
+
+    The sources in `text_paths` are known to be text, and need not exist.
+    """
     if tokenizer := load_checkpoint_tokenizer(config.model.checkpoint):
         return tokenizer
     token_files = [
         file
         for source in config.data.sources
-        for file in find_token_files(source.path, config.data.reader_version)
+        if source.path not in text_paths
+        for file in find_token_files(source.path)
     ]
     for metadata in filter(None, map(read_metadata, token_files)):
         return load_tokenizer(metadata.tokenizer, end_token=metadata.end_token_id)
@@ -78,9 +89,7 @@ def match_data_tokenizer(
     metadata: list[TokenFileMetadata] = []
     for source in config.data.sources:
         with contextlib.suppress(DataError):
-            metadata += filter(
-                None, map(read_metadata, find_token_files(source.path, config.data.reader_version))
-            )
+            metadata += filter(None, map(read_metadata, find_token_files(source.path)))
     fingerprints = {item.tokenizer_fingerprint for item in metadata}
     end_token_ids = tuple(dict.fromkeys(item.end_token_id for item in metadata))
     if recorded and recorded.known_tokenizer_fingerprint:
@@ -108,6 +117,16 @@ def match_data_tokenizer(
             "training data. Give the original one with --tokenizer."
         )
     return end_token_ids or (tokenizer.end_token_id,)
+
+
+def _check_short_files(source: Source, sequence_length: int) -> None:
+    counts = [len(shard.tokens) for shard in source.shards]
+    unused_fraction = sum(count for count in counts if count <= sequence_length) / sum(counts)
+    if unused_fraction > MAX_UNUSED_FRACTION:
+        raise DataError(
+            f"{unused_fraction:.0%} of the tokens of {source.name} are in files that are too short "
+            f"for a sample at model.sequence_length = {sequence_length}. Concatenate them."
+        )
 
 
 def _check_added_tokens(tables: dict[str, dict[int, str]]) -> None:

@@ -1,6 +1,7 @@
 """Hashes all tokens of a shard. Results for a large file are cached until the file changes."""
 
 import contextlib
+import hashlib
 import os
 import time
 from collections.abc import Callable
@@ -21,6 +22,16 @@ def hash_tokens(tokens: np.ndarray, file_status: os.stat_result) -> str:
     """Return a hash that is independent of the dtype. `file_status` is of the mapped file."""
     key = ("content", tokens.dtype.str, len(tokens))
     return compute_cached(lambda: _compute_hash(tokens), file_status, key).hex()
+
+
+def hash_file(path: Path) -> str:
+    """Return the BLAKE3 hash of the file's bytes."""
+
+    def compute_hash() -> bytes:
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, blake3).digest()  # type: ignore[type-var]
+
+    return compute_cached(compute_hash, path.stat(), "bytes").hex()
 
 
 def compute_cached(compute: Callable[[], bytes], file_status: os.stat_result, key: object) -> bytes:

@@ -12,13 +12,12 @@ import io
 import json
 import lzma
 import os
-import re
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from types import ModuleType
-from typing import IO, Literal, NamedTuple
+from typing import IO, NamedTuple
 
 from stagewise.data.errors import DataError
 from stagewise.data.multi_stream import DecompressorFactory, MultiStreamReader
@@ -40,14 +39,7 @@ DECOMPRESSORS: dict[str, DecompressorFactory] = {
     ".bz2": bz2.BZ2Decompressor,
     ".xz": lzma.LZMADecompressor,
 }
-RELEASE_0_3_WORD_END = re.compile(r"[^\W_](?=[ \n])")
 
-EmulatedRelease = Literal["0.3.0", "0.4.0"] | None
-"""The release whose misreadings the readers repeat, or None for the correct behaviour.
-
-Both end an archive at padding, match a Unigram model's special tokens in text, and ignore the
-index of a link's target. Release 0.3.0 can also cut a document inside a token.
-"""
 BoundaryFinder = Callable[[str, int, int], int | None]
 """See `Tokenizer.find_boundary`."""
 
@@ -68,17 +60,14 @@ class ReadOptions:
     """`text`, `jsonl` or `parquet`. Default: by suffix, and `text` for an unknown suffix."""
     field: str = "text"
     encoding: str = "utf-8-sig"
-    reader_version: int = 2
-    """See `data.reader_version`. With 1, rows keep byte-order marks and carriage returns."""
-    emulated_release: EmulatedRelease = None
 
 
 def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], list[Path]]:
     """Returns the files to read, and the files of a directory that are skipped for their suffix."""
-    files = expand_path(path, options.reader_version)
+    files = expand_path(path)
     if options.format_name is not None or not Path(os.path.expanduser(path)).is_dir():
         return files, []
-    selected = [file for file in files if is_document_file(file, options.reader_version)]
+    selected = [file for file in files if is_document_file(file)]
     if not selected:
         raise DataError(
             f"{path} has no {', '.join(FORMATS_BY_SUFFIX)} files. To read other files as text, "
@@ -87,15 +76,15 @@ def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], li
     return selected, sorted(set(files) - set(selected))
 
 
-def is_document_file(path: Path, reader_version: int = 2) -> bool:
-    return get_format_suffix(path, reader_version) in FORMATS_BY_SUFFIX
+def is_document_file(path: Path) -> bool:
+    return get_format_suffix(path) in FORMATS_BY_SUFFIX
 
 
 def read_fragments(
     path: Path, options: ReadOptions, find_boundary: BoundaryFinder
 ) -> Iterator[Fragment]:
     """Yields the documents of one file in order. Empty and null documents are omitted."""
-    suffix = get_format_suffix(path, options.reader_version)
+    suffix = get_format_suffix(path)
     if options.format_name is None and suffix in UNSUPPORTED_SUFFIXES:
         raise DataError(
             f"{path}: {suffix} files are not a supported corpus format. Convert the file to text, "
@@ -104,22 +93,15 @@ def read_fragments(
         )
     format_name = options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")
 
-    def split_document(blocks: Iterable[str]) -> Iterator[Fragment]:
-        if options.emulated_release == "0.3.0":
-            return _split_document_as_release_0_3(blocks)
-        return _split_document(blocks, find_boundary, path)
-
     try:
         if format_name == "text":
-            is_unknown = options.format_name is None and suffix not in FORMATS_BY_SUFFIX
-            if is_unknown and options.reader_version > 1:
+            if options.format_name is None and suffix not in FORMATS_BY_SUFFIX:
                 _check_plain_text(path, options)
-            yield from split_document(_read_text_blocks(path, options))
+            yield from _split_document(_read_text_blocks(path, options), find_boundary, path)
             return
         read_documents = _read_parquet if format_name == "parquet" else _read_json_lines
         for text in read_documents(path, options):
-            text = _normalize_document(text) if options.reader_version > 1 else text
-            yield from split_document([text])
+            yield from _split_document([_normalize_document(text)], find_boundary, path)
     except UnicodeError as error:
         raise DataError(
             f"{path} is not valid {options.encoding.removesuffix('-sig')} text ({error}). Give "
@@ -169,31 +151,14 @@ def _split_document(
         yield Fragment(text, is_first, True)
 
 
-def _split_document_as_release_0_3(blocks: Iterable[str]) -> Iterator[Fragment]:
-    """Ends a fragment at a word's end or at its length limit, whatever the token boundaries."""
-    text, is_first = "", True
-    for block in blocks:
-        text, start = text + block, 0
-        while (limit := start + 2 * FRAGMENT_LENGTH) < len(text):
-            word_end = RELEASE_0_3_WORD_END.search(text, start + FRAGMENT_LENGTH, limit)
-            end = word_end.end() if word_end else limit
-            yield Fragment(text[start:end], is_first, False)
-            start, is_first = end, False
-        text = text[start:]
-    if text:
-        yield Fragment(text, is_first, True)
-
-
 def _open_text(path: Path, options: ReadOptions) -> IO[str]:
     suffix, encoding = path.suffix.lower(), options.encoding
-    if options.reader_version > 1 and suffix in COMPRESSION_SUFFIXES and path.stat().st_size == 0:
+    if suffix in COMPRESSION_SUFFIXES and path.stat().st_size == 0:
         raise EOFError("a compressed file cannot have 0 bytes")
     if suffix in (".zst", ".zstd"):
         stream = _import_pyarrow(path).input_stream(str(path), compression="zstd")
         return io.TextIOWrapper(stream, encoding=encoding)
     if suffix in DECOMPRESSORS:
-        if options.emulated_release:
-            return (bz2 if suffix == ".bz2" else lzma).open(path, "rt", encoding=encoding)
         reader = io.BufferedReader(MultiStreamReader(path, DECOMPRESSORS[suffix]))
         return io.TextIOWrapper(reader, encoding=encoding)
     if suffix == ".gz":
@@ -204,7 +169,7 @@ def _open_text(path: Path, options: ReadOptions) -> IO[str]:
 def _read_text_blocks(path: Path, options: ReadOptions) -> Iterator[str]:
     with _open_text(path, options) as file:
         # Only some encodings remove the byte-order mark.
-        start = file.read(1).removeprefix("\ufeff") if options.reader_version > 1 else ""
+        start = file.read(1).removeprefix("\ufeff")
         while block := start + file.read(16 * FRAGMENT_LENGTH):
             start = ""
             if "\0" in block:

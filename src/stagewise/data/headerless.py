@@ -33,6 +33,8 @@ def identify_foreign_content(content: np.ndarray) -> str | None:
             return description
     if len(content) < MIN_SAMPLE_BYTES:
         return None
+    if _is_litdata_chunk(content):
+        return "a LitData chunk, whose header is a table of offsets"
     stride = BLOCK_BYTES * (len(content) // (BLOCK_BYTES * BLOCK_COUNT) + 1)
     sample = np.concatenate(
         [content[start : start + BLOCK_BYTES] for start in range(0, len(content), stride)]
@@ -46,3 +48,14 @@ def identify_foreign_content(content: np.ndarray) -> str | None:
     if max(distinct_counts) >= MAX_LANE_RATIO * min(distinct_counts):
         return "an array of 32-bit or 64-bit values"
     return None
+
+
+def _is_litdata_chunk(content: np.ndarray) -> bool:
+    """It starts with the item count, the offset of each item, and the size of the file."""
+    words = content[: len(content) // 4 * 4].view("<u4")
+    header_length = words.item(0) + 2
+    return (
+        header_length <= len(words)
+        and words.item(1) == 4 * header_length
+        and words.item(header_length - 1) == len(content)
+    )

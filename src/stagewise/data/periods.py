@@ -1,29 +1,37 @@
 """Continues each source at its own position after a change of the mixture. Pure."""
 
 import bisect
+import itertools
 from collections import Counter
 from collections.abc import Callable, Sequence
 
 from stagewise.data.mixture import Mixture
-from stagewise.protocol.records import DataPeriod
+from stagewise.protocol.data_records import DataPeriod
 
 
 class MixtureHistory:
     """Maps a sample ID to a source of the last period."""
 
     def __init__(self, periods: Sequence[DataPeriod]) -> None:
-        self.periods = list(periods)
-        self._first_ids = [period.first_sample_id for period in periods]
-        self._mixtures = [Mixture([weight for _, weight in item.sources]) for item in periods]
-        self._indices = {key: index for index, (key, _) in enumerate(periods[-1].sources)}
         # Release 0.4.0 recorded no sources, so any one may have given all the earlier samples.
-        self._offsets = [Counter({key: self._first_ids[0] for key, _ in periods[0].sources})]
-        for period, mixture, end in zip(periods, self._mixtures, self._first_ids[1:], strict=False):
-            counts = mixture.count_samples(end - period.first_sample_id)
-            used = {key: count for (key, _), count in zip(period.sources, counts, strict=True)}
+        periods = [period for period in periods if period.version.sources]
+        self._source_ids = [[key for key, _ in period.version.sources] for period in periods]
+        self._fractions = [
+            {source.source_id: source.split.fraction for source in period.summaries}
+            for period in periods
+        ]
+        self._first_ids = [period.first_sample_id for period in periods]
+        self._mixtures = [
+            Mixture([weight for _, weight in period.version.sources]) for period in periods
+        ]
+        self._indices = {key: index for index, key in enumerate(self._source_ids[-1])}
+        self._offsets = [Counter(dict.fromkeys(self._source_ids[0], self._first_ids[0]))]
+        for number, (start, end) in enumerate(itertools.pairwise(self._first_ids)):
+            counts = self._mixtures[number].count_samples(end - start)
+            used = dict(zip(self._source_ids[number], counts, strict=True))
             self._offsets.append(self._offsets[-1] + Counter(used))
         first_indices = {
-            key: index for item in periods[::-1] for index, (key, _) in enumerate(item.sources)
+            key: index for keys in self._source_ids[::-1] for index, key in enumerate(keys)
         }
         self.shuffle_indices = [first_indices[key] for key in self._indices]
         """The index at which each source first appeared, which selects its order."""
@@ -34,7 +42,7 @@ class MixtureHistory:
         if number >= 0:
             offset = sample_id - self._first_ids[number]
             index, position = self._mixtures[number].locate_sample(offset)
-            key = self.periods[number].sources[index][0]
+            key = self._source_ids[number][index]
             if key in self._indices:
                 return self._indices[key], self._offsets[number][key] + position
         # A requeued sample of a removed or unknown source. No other has a negative position.
@@ -48,12 +56,11 @@ class MixtureHistory:
 
         A pass keeps the fraction at which it began, because its order depends on its length.
         """
-        last = self.periods[-1]
-        key = last.sources[source_index][0]
+        key = self._source_ids[-1][source_index]
         (_, fraction), *changes = [
-            (offsets[key], max(period.validation_fraction, last.validation_fraction))
-            for period, offsets in zip(self.periods, self._offsets, strict=True)
-            if key in dict(period.sources)
+            (offsets[key], max(fractions[key], self._fractions[-1][key]))
+            for fractions, offsets in zip(self._fractions, self._offsets, strict=True)
+            if key in fractions
         ]
         start = pass_index = 0
         for offset, next_fraction in changes:

@@ -27,6 +27,8 @@ PENDING_BATCH_COUNT = 3
 MAX_SEQUENCE_LENGTH = 1 << 30
 """The index stores lengths as int32, so a longer document is indexed as several sequences."""
 METADATA_SUFFIX = ".meta.json"
+TOKEN_FILE_SUFFIXES = (METADATA_SUFFIX, ".idx", ".bin")
+"""In the order in which the files are written."""
 
 
 class TokenFileMetadata(msgspec.Struct, frozen=True):
@@ -102,7 +104,7 @@ def prepare_token_file(
         sync_tree(token_file.parent)
         # The token file is removed first and renamed last, so it never has stale companions.
         output_file.unlink(missing_ok=True)
-        for suffix in (METADATA_SUFFIX, ".idx", ".bin"):
+        for suffix in TOKEN_FILE_SUFFIXES:
             rename_tree(token_file.with_suffix(suffix), output_file.with_suffix(suffix))
     return metadata
 

@@ -1,15 +1,15 @@
 """Resolves `data.sources` to token arrays, and provides the default corpus.
 
-Token files are memory-mapped. Small text corpora are tokenized in memory at each start, with the
-tokenizer of `model.checkpoint`, or as bytes if there is none.
+Every source is a list of memory-mapped token files. Text is tokenized into one, with the tokenizer
+of `model.checkpoint`, or as bytes if there is none.
 """
 
 import functools
 import os
-import re
 import sysconfig
+import tempfile
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -18,17 +18,15 @@ from blake3 import blake3
 
 from stagewise.config import RunConfig
 from stagewise.data.content_hash import compute_cached, get_change_marker, hash_tokens
-from stagewise.data.directory_contents import check_evaluation_data
 from stagewise.data.documents import (
-    EmulatedRelease,
     ReadOptions,
     find_document_files,
     is_document_file,
 )
 from stagewise.data.errors import DataError
-from stagewise.data.paths import expand_path, select_link_name
-from stagewise.data.preparation import TokenFileMetadata, encode_files, read_metadata
-from stagewise.data.token_files import open_token_file
+from stagewise.data.paths import expand_path
+from stagewise.data.preparation import TokenFileMetadata, prepare_token_file, read_metadata
+from stagewise.data.token_files import MegatronIndex, open_index, open_token_file
 from stagewise.data.tokenizer import (
     BYTES_NAME,
     ByteTokenizer,
@@ -37,14 +35,16 @@ from stagewise.data.tokenizer import (
 )
 from stagewise.file_limit import raise_open_file_limit
 
-MAX_IN_MEMORY_CHARACTER_COUNT = 1 << 26
+STARTUP_CHECK_TOKEN_COUNT = 1 << 16
+"""Checked in each shard when it is opened. This detects a wrong tokenizer without a full scan."""
 EXCLUDED_LIBRARY_DIRECTORIES = frozenset(
     {"__pycache__", "site-packages", "dist-packages", "test", "tests", "idlelib", "turtledemo"}
 )
 MEGATRON_CACHE_SUFFIXES = ("_idx", "_index")
 """Of the `.npy` files in which Megatron-LM caches its sample order beside the tokens."""
-VERSION_1_SPLIT = re.compile(r"(?<![a-z])(val|valid|validation|test)(?![a-z])")
-"""The names of token files that a directory refuses with `data.reader_version = 1`."""
+
+TextTokenFiles = Mapping[str, Path]
+"""The token file of a text corpus, by the path of its source."""
 
 
 class MappedFile:
@@ -80,15 +80,22 @@ class MappedFile:
 
 @dataclass(frozen=True)
 class Shard:
-    """A contiguous sequence of tokens. No sample spans two shards."""
+    """A contiguous sequence of tokens. No training sample spans two shards."""
 
     name: str
     tokens: np.ndarray
     metadata: TokenFileMetadata | None
     """None for a token file from another tool, whose tokenizer is unknown."""
+    content_hash: str
+    """Of the tokens and the document boundaries."""
     file: MappedFile | None = None
-    is_text: bool = False
-    """Whether it is a corpus that is read directly, and split by its documents."""
+    index: MegatronIndex | None = None
+
+    def find_document_boundaries(self, start: int, stop: int) -> np.ndarray:
+        """See `MegatronIndex`. A shard without an index is one document."""
+        if self.index is None:
+            return np.array([0, len(self.tokens)])
+        return self.index.find_document_boundaries(start, stop)
 
 
 @dataclass(frozen=True)
@@ -98,38 +105,65 @@ class Source:
     name: str
     weight: float
     shards: list[Shard]
+    is_text: bool
+
+    @property
+    def content_hash(self) -> str:
+        return blake3(" ".join(shard.content_hash for shard in self.shards).encode()).hexdigest()
 
 
-def open_sources(config: RunConfig, emulated_release: EmulatedRelease = None) -> list[Source]:
+def open_sources(config: RunConfig, text_token_files: TextTokenFiles) -> list[Source]:
     """Returns the configured sources, or the default corpus if there are none.
 
-    `emulated_release` serves only to recompute the fingerprint in a ledger of that release.
+    Text that `text_token_files` lacks is tokenized into a temporary file.
     """
-    checkpoint = config.model.checkpoint
-    if not config.data.sources:
-        return [Source("the default corpus", 1.0, [_load_default_corpus(checkpoint)])]
-    get_tokenizer = functools.cache(lambda: load_checkpoint_tokenizer(checkpoint, emulated_release))
-    options = ReadOptions(
-        reader_version=config.data.reader_version, emulated_release=emulated_release
-    )
-    return [
-        Source(source.path, source.weight, _open_shards(source.path, get_tokenizer, options))
-        for source in config.data.sources
-    ]
+    get_tokenizer = functools.cache(lambda: load_text_tokenizer(config))
+    sources = []
+    for source in config.data.sources:
+        path, token_files = source.path, []
+        raise_open_file_limit()  # Each memory map holds a file descriptor.
+        if path in text_token_files:
+            shards = [replace(_open_token_shard(text_token_files[path]), name=path)]
+        elif token_files := find_token_files(path):
+            shards = list(map(_open_token_shard, token_files))
+        else:
+            files = find_document_files(path, ReadOptions())[0]
+            shards = [_tokenize_files(path, files, get_tokenizer())]
+        sources.append(Source(path, source.weight, shards, is_text=not token_files))
+    if not sources:
+        shards = [_load_default_corpus(config.model.checkpoint)]
+        sources.append(Source("the default corpus", 1.0, shards, is_text=True))
+    for item in sources:
+        for shard in item.shards:
+            _check_shard(shard, config.model.vocabulary_size)
+    return sources
 
 
-def find_token_files(path: str, reader_version: int = 2) -> list[Path]:
+def load_text_tokenizer(config: RunConfig) -> Tokenizer:
+    return load_checkpoint_tokenizer(config.model.checkpoint) or ByteTokenizer()
+
+
+def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:
+    """Raises `DataError` unless every token ID is in `range(vocabulary_size)`."""
+    for token_id in (int(tokens.max(initial=0)), int(tokens.min(initial=0))):
+        if not 0 <= token_id < vocabulary_size:
+            raise DataError(
+                f"{shard_name} contains token ID {token_id}, but model.vocabulary_size = "
+                f"{vocabulary_size}. Prepare the data with the model's tokenizer, or correct "
+                "model.vocabulary_size."
+            )
+
+
+def find_token_files(path: str) -> list[Path]:
     """Returns the token files that a source's path names. A text corpus has none."""
     prefix = path.removesuffix(".idx")
-    is_prefix = (
-        reader_version == 1 or prefix != path or not os.path.exists(os.path.expanduser(path))
-    )
+    is_prefix = prefix != path or not os.path.exists(os.path.expanduser(path))
     if is_prefix and Path(os.path.expanduser(f"{prefix}.bin")).is_file():
-        return expand_path(f"{prefix}.bin", reader_version)
-    return _select_token_files(path, expand_path(path, reader_version), reader_version)
+        return expand_path(f"{prefix}.bin")
+    return _select_token_files(path, expand_path(path))
 
 
-def _select_token_files(path: str, files: list[Path], reader_version: int) -> list[Path]:
+def _select_token_files(path: str, files: list[Path]) -> list[Path]:
     """Arrays often accompany a corpus of another format, so they must be its only format."""
     bin_files = [file for file in files if file.suffix.lower() == ".bin"]
     array_files = [
@@ -137,7 +171,7 @@ def _select_token_files(path: str, files: list[Path], reader_version: int) -> li
         for file in files
         if file.suffix.lower() == ".npy" and not file.stem.endswith(MEGATRON_CACHE_SUFFIXES)
     ]
-    other_files = bin_files or [file for file in files if is_document_file(file, reader_version)]
+    other_files = bin_files or list(filter(is_document_file, files))
     if array_files and other_files:
         raise DataError(
             f"{path} contains both {array_files[0].name} and {other_files[0].name}. Select one "
@@ -146,62 +180,33 @@ def _select_token_files(path: str, files: list[Path], reader_version: int) -> li
     return bin_files or array_files
 
 
-def _open_shards(
-    path: str, get_tokenizer: Callable[[], Tokenizer | None], options: ReadOptions
-) -> list[Shard]:
-    reader_version = options.reader_version
-    token_files = find_token_files(path, reader_version)
-    files = token_files or find_document_files(path, options)[0]
-    if reader_version > 1:
-        check_evaluation_data(path, files)
-    elif os.path.isdir(os.path.expanduser(path)):
-        check_evaluation_data(
-            path, [f for f in token_files if VERSION_1_SPLIT.search(f.stem.lower())]
-        )
-    if token_files:
-        raise_open_file_limit()  # Each memory map holds a file descriptor.
-        return [_open_token_shard(file, options) for file in token_files]
-    shard = _tokenize_files(path, files, get_tokenizer() or ByteTokenizer(), options)
-    return [replace(shard, is_text=reader_version > 1)]
-
-
-def _open_token_shard(file: Path, options: ReadOptions) -> Shard:
-    # Without the index of a link's target, no reader knows the size of its tokens.
-    tokens = open_token_file(file if options.emulated_release else select_link_name(file))
-    return Shard(str(file), tokens, read_metadata(file), MappedFile(file, tokens))
-
-
-def _tokenize_files(
-    name: str, files: list[Path], tokenizer: Tokenizer, options: ReadOptions
-) -> Shard:
-    parts = [np.empty(0, tokenizer.dtype)]
-    character_count = document_count = 0
-    for fragments, batch in encode_files(files, options, tokenizer):
-        character_count += sum(len(fragment.text) for fragment in fragments)
-        document_count += sum(fragment.is_last for fragment in fragments)
-        if character_count > MAX_IN_MEMORY_CHARACTER_COUNT:
+def _check_shard(shard: Shard, vocabulary_size: int) -> None:
+    check_token_range(shard.tokens[:STARTUP_CHECK_TOKEN_COUNT], shard.name, vocabulary_size)
+    for suffix, companion in ((".idx", shard.index), (".meta.json", shard.metadata)):
+        if companion and companion.token_count != len(shard.tokens):
             raise DataError(
-                f"{name} has more than {MAX_IN_MEMORY_CHARACTER_COUNT} characters, the limit for "
-                "text that is read directly. Tokenize it with `stagewise prepare-data`."
+                f"{shard.name} has {len(shard.tokens)} tokens, but its {suffix} declares "
+                f"{companion.token_count}. Copy the .bin, .idx and .meta.json files together."
             )
-        parts.append(batch.tokens)
-    return _create_text_shard(name, np.concatenate(parts), document_count, tokenizer)
+    if shard.metadata is not None:
+        check_token_range(np.array([shard.metadata.max_token_id]), shard.name, vocabulary_size)
 
 
-def _create_text_shard(
-    name: str, tokens: np.ndarray, document_count: int, tokenizer: Tokenizer
-) -> Shard:
-    metadata = TokenFileMetadata(
-        format_version=1,
-        tokenizer=tokenizer.name,
-        tokenizer_fingerprint=tokenizer.fingerprint,
-        end_token_id=tokenizer.end_token_id,
-        max_token_id=int(tokens.max(initial=0)),
-        token_count=len(tokens),
-        document_count=document_count,
-        content_hash=blake3(tokens.view(np.uint8).data).hexdigest(),
-    )
-    return Shard(name, tokens, metadata)
+def _open_token_shard(path: Path) -> Shard:
+    tokens, index = open_token_file(path), open_index(path)
+    file = MappedFile(path, tokens)
+    content_hash = file.content_hash + (index.compute_hash() if index else "")
+    return Shard(str(path), tokens, read_metadata(path), content_hash, file, index)
+
+
+def _tokenize_files(name: str, files: list[Path], tokenizer: Tokenizer) -> Shard:
+    """The maps keep the deleted files readable."""
+    with tempfile.TemporaryDirectory() as directory:
+        prepare_token_file(files, ReadOptions(), tokenizer, path := Path(directory, "text.bin"))
+        shard = _open_token_shard(path)
+        if shard.index is not None:
+            shard.index.keep_mapped()
+    return replace(shard, name=name, file=None)
 
 
 @functools.cache
@@ -222,6 +227,17 @@ def _load_default_corpus(checkpoint: str | None) -> Shard:
     name = f"the default corpus ({root})"
     tokenizer = load_checkpoint_tokenizer(checkpoint)
     if tokenizer is not None and tokenizer.fingerprint != BYTES_NAME:
-        return _tokenize_files(name, files, tokenizer, ReadOptions())
+        return _tokenize_files(name, files, tokenizer)
     tokens = np.frombuffer(b"".join(file.read_bytes() for file in files), np.uint8)
-    return _create_text_shard(name, tokens, len(files), ByteTokenizer())
+    content_hash = blake3(tokens.data).hexdigest()
+    metadata = TokenFileMetadata(
+        format_version=1,
+        tokenizer=BYTES_NAME,
+        tokenizer_fingerprint=BYTES_NAME,
+        end_token_id=ByteTokenizer.end_token_id,
+        max_token_id=int(tokens.max(initial=0)),
+        token_count=len(tokens),
+        document_count=len(files),
+        content_hash=content_hash,
+    )
+    return Shard(name, tokens, metadata, content_hash)

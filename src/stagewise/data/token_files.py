@@ -1,16 +1,18 @@
-"""Memory-mapped readers for NumPy, nanoGPT, llm.c and Megatron-LM token files, and one writer.
+"""Memory-mapped readers for NumPy, nanoGPT, llm.c, LitGPT and Megatron-LM token files.
 
-The last three use the suffix `.bin`. A `.idx` file beside it selects Megatron-LM, a magic number
-selects NumPy or llm.c, and any other file must be nanoGPT's headerless uint16. Where a format
-records the token count, the file size must match it exactly.
+All but the first use the suffix `.bin`. A `.idx` file beside it selects Megatron-LM, a magic number
+selects NumPy, llm.c or LitGPT, and any other file must be nanoGPT's headerless uint16. Where a
+format records the token count, the file size must match it exactly.
 """
 
+import bisect
 import struct
 import tokenize
 from pathlib import Path
 
 import numpy as np
 
+from stagewise.data.content_hash import get_change_marker, hash_file
 from stagewise.data.errors import DataError
 from stagewise.data.headerless import identify_foreign_content
 
@@ -25,11 +27,82 @@ MEGATRON_HEADER = struct.Struct("<9sQBQQ")
 """Magic number, version, dtype code, sequence count, length of the document index."""
 MEGATRON_DTYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2"}
 
+LITGPT_MAGIC = b"LITPKDS"
+LITGPT_HEADER = struct.Struct("<7sQBQ")
+"""Magic number, version, dtype code as in Megatron-LM, token count."""
+PADDING_BLOCK_LENGTH = 4096
+
+
+class MegatronIndex:
+    """A `.idx` file. It is mapped only during a call, because a map holds a file descriptor."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._status = path, path.stat()
+        self._content: np.ndarray | None = None
+        with path.open("rb") as file:
+            header = file.read(MEGATRON_HEADER.size)
+        if len(header) < MEGATRON_HEADER.size or not header.startswith(MEGATRON_MAGIC):
+            raise DataError(f"{path} is not a Megatron-LM index: it has no complete MMIDIDX header")
+        _, version, dtype_code, sequence_count, entry_count = MEGATRON_HEADER.unpack(header)
+        if version != 1:
+            raise DataError(f"{path}: unsupported Megatron-LM index version {version}, expected 1")
+        self.dtype = _get_dtype(path, dtype_code)
+        expected_bytes = MEGATRON_HEADER.size + 12 * sequence_count + 8 * entry_count
+        if (file_bytes := self._status.st_size) < expected_bytes:
+            raise DataError(f"{path} is truncated: {file_bytes} bytes, expected {expected_bytes}")
+        self._sequence_count, self._entry_count = sequence_count, entry_count
+        self.token_count = 0
+        if sequence_count:
+            lengths, byte_offsets, _ = self._map_arrays()
+            self.token_count = byte_offsets.item(-1) // self.dtype.itemsize + lengths.item(-1)
+
+    def compute_hash(self) -> str:
+        return hash_file(self._path)
+
+    def keep_mapped(self) -> None:
+        """Allows the deletion of the file."""
+        self._content = self._map_file()
+
+    def find_document_boundaries(self, start: int, stop: int) -> np.ndarray:
+        """Returns sorted token offsets, which include both ends of each document in the range."""
+        _, byte_offsets, first_sequences = self._map_arrays()
+        # The arrays are unaligned, so `searchsorted` would copy them.
+        low, high = (
+            bisect.bisect_left(first_sequences, bisect.bisect_right(byte_offsets, offset))
+            for offset in (start * self.dtype.itemsize, stop * self.dtype.itemsize)
+        )
+        indices = first_sequences[max(0, low - 1) : high + 1]
+        indices = indices[(indices >= 0) & (indices < self._sequence_count)]
+        offsets = byte_offsets[indices] // self.dtype.itemsize
+        return np.union1d(offsets.clip(0, self.token_count), [0, self.token_count])
+
+    def _map_file(self) -> np.ndarray:
+        if self._content is not None:
+            return self._content
+        marker = get_change_marker(self._status)
+        if not self._path.exists() or get_change_marker(self._path.stat()) != marker:
+            raise DataError(f"{self._path} was modified while the run was reading it. Restart.")
+        return np.memmap(self._path, "u1", "r", MEGATRON_HEADER.size)
+
+    def _map_arrays(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """Returns the sequences' lengths and byte offsets, and each document's first sequence."""
+        content, count = self._map_file(), self._sequence_count
+        return (
+            np.frombuffer(content, "<i4", count),
+            np.frombuffer(content, "<i8", count, 4 * count),
+            np.frombuffer(content, "<i8", self._entry_count, 12 * count),
+        )
+
+
+def open_index(token_file: Path) -> MegatronIndex | None:
+    path = token_file.with_suffix(".idx")
+    return MegatronIndex(path) if token_file.suffix.lower() != ".npy" and path.exists() else None
+
 
 def open_token_file(path: Path) -> np.ndarray:
     """Returns the tokens of a `.bin` or `.npy` file as a read-only, one-dimensional memory map."""
     with path.open("rb") as file:
-        header = file.read(LLM_C_HEADER.size).ljust(LLM_C_HEADER.size, b"\0")
+        header = file.read(LITGPT_HEADER.size).ljust(LITGPT_HEADER.size, b"\0")
     if header.startswith(np.lib.format.MAGIC_PREFIX):
         return _open_numpy_file(path)
     if path.suffix.lower() == ".npy":
@@ -37,11 +110,11 @@ def open_token_file(path: Path) -> np.ndarray:
             f"{path} has no NumPy header, so its dtype is unknown. If it holds raw tokens, convert "
             "it with numpy.save(OUTPUT, numpy.memmap(INPUT, DTYPE, 'r'))."
         )
-    index_path = path.with_suffix(".idx")
-    if index_path.exists():
-        dtype, token_count = _read_megatron_index(index_path)
-        return _map_tokens(path, dtype, 0, token_count)
-    magic, version, token_count = LLM_C_HEADER.unpack(header)
+    if index := open_index(path):
+        return _map_tokens(path, index.dtype, 0, index.token_count)
+    if header.startswith(LITGPT_MAGIC):
+        return _open_litgpt_file(path, header)
+    magic, version, token_count = LLM_C_HEADER.unpack_from(header)
     if (magic, version) in LLM_C_DTYPES:
         dtype = np.dtype(LLM_C_DTYPES[magic, version])
         return _map_tokens(path, dtype, LLM_C_HEADER_BYTES, token_count)
@@ -92,29 +165,23 @@ def _open_headerless_file(path: Path) -> np.ndarray:
     return _map_tokens(path, np.dtype("<u2"), 0, len(content) // 2)
 
 
-def _read_megatron_index(path: Path) -> tuple[np.dtype, int]:
-    """Returns the dtype and the token count. Reads only the header and the last sequence."""
-    file_bytes = path.stat().st_size
-    with path.open("rb") as file:
-        header = file.read(MEGATRON_HEADER.size)
-    if len(header) < MEGATRON_HEADER.size or not header.startswith(MEGATRON_MAGIC):
-        raise DataError(f"{path} is not a Megatron-LM index: it has no complete MMIDIDX header")
-    _, version, dtype_code, sequence_count, document_count = MEGATRON_HEADER.unpack(header)
+def _open_litgpt_file(path: Path, header: bytes) -> np.ndarray:
+    """LitGPT fills its last file with the separator token. One of them is kept."""
+    _, version, dtype_code, token_count = LITGPT_HEADER.unpack(header)
     if version != 1:
-        raise DataError(f"{path}: unsupported Megatron-LM index version {version}, expected 1")
+        raise DataError(f"{path}: unsupported LitGPT version {version}, expected 1")
+    tokens = _map_tokens(path, _get_dtype(path, dtype_code), LITGPT_HEADER.size, token_count)
+    for start in reversed(range(0, token_count, PADDING_BLOCK_LENGTH)):
+        indices = np.flatnonzero(tokens[start : start + PADDING_BLOCK_LENGTH] != tokens[-1])
+        if len(indices):
+            return tokens[: start + indices[-1] + 2]
+    return tokens[:0]
+
+
+def _get_dtype(path: Path, dtype_code: int) -> np.dtype:
     if dtype_code not in MEGATRON_DTYPES:
         raise DataError(f"{path}: dtype code {dtype_code} is not an integer type")
-    expected_bytes = MEGATRON_HEADER.size + 12 * sequence_count + 8 * document_count
-    if file_bytes < expected_bytes:
-        raise DataError(f"{path} is truncated: {file_bytes} bytes, expected {expected_bytes}")
-    dtype = np.dtype(MEGATRON_DTYPES[dtype_code])
-    if sequence_count == 0:
-        return dtype, 0
-    lengths_end = MEGATRON_HEADER.size + 4 * sequence_count
-    offsets_end = lengths_end + 8 * sequence_count
-    last_length = np.fromfile(path, "<i4", count=1, offset=lengths_end - 4).item()
-    last_offset = np.fromfile(path, "<i8", count=1, offset=offsets_end - 8).item()
-    return dtype, last_offset // dtype.itemsize + last_length
+    return np.dtype(MEGATRON_DTYPES[dtype_code])
 
 
 def _map_tokens(path: Path, dtype: np.dtype, header_bytes: int, token_count: int) -> np.ndarray:

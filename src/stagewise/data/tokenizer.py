@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
-from stagewise.data.documents import EmulatedRelease, Fragment
+from stagewise.data.documents import Fragment
 from stagewise.data.errors import DataError
 from stagewise.files import replace_file
 from stagewise.model.errors import HubUnreachableError
@@ -80,7 +80,6 @@ def load_tokenizer(
     name: str,
     end_token: str | int | None = None,
     parse_special_tokens: bool = False,
-    emulated_release: EmulatedRelease = None,
 ) -> Tokenizer:
     """Loads `bytes`, a model directory, the `tokenizer.json` in one, or a hub model.
 
@@ -94,16 +93,14 @@ def load_tokenizer(
     if path.name == TOKENIZER_FILE_NAME:
         path = path.parent
     location = str(path.resolve()) if path.is_dir() else name
-    return HuggingFaceTokenizer(location, end_token, parse_special_tokens, emulated_release)
+    return HuggingFaceTokenizer(location, end_token, parse_special_tokens)
 
 
-def load_checkpoint_tokenizer(
-    checkpoint: str | None, emulated_release: EmulatedRelease = None
-) -> Tokenizer | None:
+def load_checkpoint_tokenizer(checkpoint: str | None) -> Tokenizer | None:
     """Returns the tokenizer that is stored with a checkpoint, if there is one."""
     if checkpoint is None or find_model_file(checkpoint, TOKENIZER_FILE_NAME) is None:
         return None
-    return load_tokenizer(checkpoint, emulated_release=emulated_release)
+    return load_tokenizer(checkpoint)
 
 
 def hash_encoding(tokenizer: Tokenizer) -> str:
@@ -164,10 +161,8 @@ class HuggingFaceTokenizer:
         location: str,
         end_token: str | int | None,
         parse_special_tokens: bool,
-        emulated_release: EmulatedRelease,
     ) -> None:
         self.name = location
-        self._emulated_release = emulated_release
         self._tokenizer = _open_tokenizer_file(location)
         # A stored truncation length would silently discard the rest of each document.
         self._tokenizer.no_truncation()
@@ -190,30 +185,21 @@ class HuggingFaceTokenizer:
         added = self._tokenizer.get_added_tokens_decoder()
         self.added_tokens = {token_id: token.content for token_id, token in added.items()}
         self._encoder = self._tokenizer
-        if not (parse_special_tokens or emulated_release):
+        if not parse_special_tokens:
             self._encoder = _hide_special_pieces(self._tokenizer)
 
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
         # SentencePiece vocabularies insert a space at the start of each input. A word before a
         # continuation absorbs that space, and its tokens are then removed.
-        context_flags = [
-            not is_first and (self._emulated_release != "0.3.0" or text[0].isspace())
-            for text, is_first, _ in fragments
-        ]
         encodings = self._encoder.encode_batch_fast(
-            [
-                CONTEXT_WORD * has_context + fragment.text
-                for fragment, has_context in zip(fragments, context_flags, strict=True)
-            ],
+            [CONTEXT_WORD * (not is_first) + text for text, is_first, _ in fragments],
             add_special_tokens=False,
         )
         parts = [
             self._prefix * fragment.is_first
-            + encoding.ids[self._context_length * has_context :]
+            + encoding.ids[self._context_length * (not fragment.is_first) :]
             + [self.end_token_id] * fragment.is_last
-            for fragment, encoding, has_context in zip(
-                fragments, encodings, context_flags, strict=True
-            )
+            for fragment, encoding in zip(fragments, encodings, strict=True)
         ]
         tokens = np.fromiter(itertools.chain.from_iterable(parts), self.dtype)
         return EncodedBatch(tokens, list(map(len, parts)))

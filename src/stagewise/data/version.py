@@ -6,11 +6,7 @@ The ledger stores only sample IDs, so it also stores the `DataVersion` that give
 from collections.abc import Iterable
 
 from stagewise.data.errors import DataError
-from stagewise.protocol.records import PASSAGE_SAMPLE_SIZE, DataVersion
-
-MAX_MOVED_FRACTION = 0.1
-MIN_MOVED_PASSAGE_COUNT = 3
-"""Fewer moved passages than these two limits are the duplicates that unrelated corpora share."""
+from stagewise.protocol.data_records import DataVersion
 
 
 def check_data_version(recorded: DataVersion | None, local: DataVersion | None) -> None:
@@ -19,7 +15,6 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
         return
     if local.revision > recorded.revision:
         check_tokenizer(recorded, local)
-        check_held_out_part(recorded, local)
         return
     if local.revision < recorded.revision:
         raise DataError(
@@ -50,36 +45,6 @@ def check_tokenizer(recorded: DataVersion, local: DataVersion) -> None:
         raise DataError(
             "the new data has another tokenizer than the run's. Tokenize it with "
             "`stagewise prepare-data --tokenizer`, or start a new run without these weights."
-        )
-
-
-def check_held_out_part(recorded: DataVersion, local: DataVersion) -> None:
-    """Raises `DataError` if `local` holds out training data of `recorded`."""
-    keeps_data = not set(local.prefix_hashes).isdisjoint(recorded.prefix_hashes)
-    if keeps_data and local.validation_fraction > recorded.validation_fraction:
-        raise DataError(
-            f"data.validation_fraction cannot rise above {recorded.validation_fraction} while "
-            "some data stays, because the run may have trained on the additional part."
-        )
-    kept_ids = dict(local.sources).keys() & dict(recorded.sources).keys()
-    if local.validation_fraction and kept_ids & ({*local.text_sources} ^ {*recorded.text_sources}):
-        raise DataError(
-            "a source has the same tokens as before, but another held-out part, on which the "
-            "run may have trained. Keep its earlier files and data.reader_version."
-        )
-    for passages in local.held_out_passages:
-        _check_held_out_passages(recorded.trained_passages, set(passages))
-
-
-def _check_held_out_passages(trained: tuple[int, ...], held_out: set[int]) -> None:
-    if len(trained) == PASSAGE_SAMPLE_SIZE:
-        held_out = {passage for passage in held_out if passage <= trained[-1]}
-    moved_count = len(held_out.intersection(trained))
-    if moved_count >= max(MIN_MOVED_PASSAGE_COUNT, MAX_MOVED_FRACTION * len(held_out)):
-        raise DataError(
-            f"about {moved_count / len(held_out):.0%} of a held-out part was training data "
-            "before. Keep the earlier sources and add new text as another one, end each token "
-            "file with new text, or set data.validation_fraction = 0."
         )
 
 

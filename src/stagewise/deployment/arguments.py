@@ -23,11 +23,11 @@ from stagewise.protocol.records import Settings
 from stagewise.protocol.settings import (
     HISTORY_KEY,
     REVISION_KEY,
-    STORED_RUN_DEFAULTS,
     SettingValues,
     apply_stored_settings,
     describe_changes,
     flatten_config,
+    migrate_settings,
 )
 
 FILE_NAME = "arguments.json"
@@ -170,7 +170,7 @@ def _infer_history(run_directory: RunDirectory, current: SettingValues) -> Argum
     if (bundle := run_directory.get_bundle(FIRST_COORDINATOR_NAME)).run_file.exists():
         written = _get_values(bundle.read_config())  # The ledger lacks the keys of the nodes.
         recorded[0] = written | recorded[0] if current[REVISION_KEY] else written
-    history = ArgumentHistory(STORED_RUN_DEFAULTS | recorded[0])
+    history = ArgumentHistory(migrate_settings(recorded[0]))
     for values in recorded:
         history = _extend_history(history, {}, list(values.items()))
     return history

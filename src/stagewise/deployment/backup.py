@@ -31,7 +31,7 @@ from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.checkpoint_metadata import METADATA_DIRECTORY_NAME
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exclusions import list_missing_evictions, split_invitation_ids
-from stagewise.deployment.expected_data import TRAINED_DATA_FILE_NAME
+from stagewise.deployment.lineage import TRAINED_DATA_FILE_NAME
 from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.rendering import update_run_file

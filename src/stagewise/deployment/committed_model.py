@@ -24,6 +24,7 @@ from stagewise.config import RunConfig
 from stagewise.data.checks import find_run_tokenizer, match_data_tokenizer
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
+from stagewise.data.text_sources import read_text_token_files
 from stagewise.data.tokenizer import Tokenizer
 from stagewise.deployment.checkpoint_metadata import (
     METADATA_DIRECTORY_NAME,
@@ -32,6 +33,7 @@ from stagewise.deployment.checkpoint_metadata import (
 )
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.export_tokenizer import add_end_tokens, create_tokenizer_files
+from stagewise.deployment.lineage import read_lineage
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.weight_sources import (
@@ -58,22 +60,37 @@ logger = logging.getLogger(__name__)
 class CommittedModel:
     """The master weights after `step` committed steps."""
 
-    def __init__(self, config: RunConfig, weights: StagedWeights, state: LedgerState) -> None:
+    def __init__(
+        self,
+        run_directory: RunDirectory,
+        config: RunConfig,
+        weights: StagedWeights,
+        state: LedgerState,
+    ) -> None:
         checkpoint = config.model.checkpoint or weights.model.checkpoint
         model = msgspec.structs.replace(weights.model, checkpoint=checkpoint)
         self.config = msgspec.structs.replace(config, model=model)
         self.step = weights.stages[0].version
         self._weights = weights
-        self._data = state.data
+        self._run_directory, self._state, self._data = run_directory, state, state.data
+        self._text_token_files = read_text_token_files(run_directory.path, config)
         sample_count = state.cursors.get(self.step, state).next_sample_id
         # After a rollback, only the last of the periods that start together has samples.
         last_periods = {item.first_sample_id: item for item in state.data_periods}
         periods = [item for start, item in last_periods.items() if start < sample_count]
-        self._end_token_ids = [key for item in periods for key in item.end_token_ids]
+        self._end_token_ids = [key for item in periods for key in item.version.end_token_ids]
 
     @functools.cached_property
     def sampler(self) -> Sampler:
-        return Sampler(self.config)
+        lineage = read_lineage(self._run_directory, self._run_directory.read_config())
+        sampler = Sampler(self.config, self._text_token_files, lineage.mixtures)
+        if self._data and not sampler.version.is_same_data(self._data):
+            raise DataError(
+                "the data on this machine differs from that of the run, so its held-out part may "
+                f"be training data. Copy the files and [data] of revision {self._data.revision}."
+            )
+        sampler.follow_periods(self._state.plan_data_periods(sampler.version))
+        return sampler
 
     def load_stage_weights(self, stage_index: int) -> Tensor:
         """Returns the stage's flat float32 weights, checked against the hash in the ledger."""
@@ -90,13 +107,7 @@ class CommittedModel:
         self, sample_count: int = DEFAULT_SAMPLE_COUNT, device: str = "cpu"
     ) -> float:
         """Returns the mean token loss of the first `sample_count` held-out samples, in nats."""
-        sampler = self.sampler
-        if self._data and not sampler.version.is_same_data(self._data):
-            raise DataError(
-                "the data on this machine differs from that of the run, so its held-out part may "
-                f"be training data. Copy the files and [data] of revision {self._data.revision}."
-            )
-        samples = torch.from_numpy(sampler.get_validation_samples(sample_count))
+        samples = torch.from_numpy(self.sampler.get_validation_samples(sample_count))
         # A small held-out split repeats its samples. Each is computed once and weighted.
         samples, counts = samples.unique(dim=0, return_counts=True)
         batches = samples.split(max(1, VALIDATION_BATCH_TOKENS // samples.shape[1]))
@@ -157,7 +168,7 @@ class CommittedModel:
 
     def _find_tokenizer(self) -> Tokenizer | None:
         try:
-            if tokenizer := find_run_tokenizer(self.config):
+            if tokenizer := find_run_tokenizer(self.config, self._text_token_files):
                 return tokenizer
             cause = "the token files do not name one"
         except (CheckpointError, DataError) as error:
@@ -201,7 +212,7 @@ def open_committed_model(
         # The verifiers' metadata takes precedence over the run directory's.
         for directory in (run_directory, RunDirectory(Path(staging))):
             config = resolve_checkpoint(directory, config)
-        yield CommittedModel(config, weights, state)
+        yield CommittedModel(run_directory, config, weights, state)
 
 
 def _fetch_weights(

@@ -6,6 +6,7 @@ from stagewise.config import RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import BYTES_NAME, ByteTokenizer
 
+MAX_DUPLICATED_FRACTION = 0.2
 MAX_PASS_COUNT = 4
 MAX_LISTED_SOURCE_COUNT = 3
 MAX_VOCABULARY_RATIO = 2
@@ -13,9 +14,22 @@ MIN_SCHEDULE_FRACTION = 0.75
 
 
 def find_config_warnings(config: RunConfig, sampler: Sampler) -> Iterator[str]:
+    yield from (f"{warning}." for warning in sampler.list_warnings())
+    yield from _check_duplicates(sampler)
     yield from _check_repetition(config, sampler)
     yield from _check_vocabulary(config, sampler)
     yield from _check_schedule(config)
+
+
+def _check_duplicates(sampler: Sampler) -> Iterator[str]:
+    fraction, name = max(
+        (item.estimate_duplicated_fraction(), item.source.name) for item in sampler.splitters
+    )
+    if sampler.has_held_out_samples and fraction > MAX_DUPLICATED_FRACTION:
+        yield (
+            f"about {fraction:.0%} of the held-out passages of {name} also occur in its training "
+            "part, which lowers the held-out loss. Remove the corpus's duplicates."
+        )
 
 
 def _check_repetition(config: RunConfig, sampler: Sampler) -> Iterator[str]:

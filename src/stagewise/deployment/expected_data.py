@@ -2,25 +2,20 @@
 
 import contextlib
 import os
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
-from stagewise.data.version import check_held_out_part, check_tokenizer
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
-from stagewise.protocol.records import DataVersion
+from stagewise.protocol.data_records import DataVersion
 from stagewise.storage.errors import LogDamagedError
 from stagewise.storage.files import read_state
-from stagewise.transport.peers import get_coordinator_addresses, get_node_addresses
-
-if TYPE_CHECKING:
-    from stagewise.data.sampler import Sampler
+from stagewise.transport.peers import get_coordinator_addresses
 
 FILE_NAME = "expected-data.json"
-TRAINED_DATA_FILE_NAME = "trained-data.json"
 DATA_VERSION_FILE_NAME = "data-version.json"
 
 
@@ -29,17 +24,9 @@ class _ExpectedData(msgspec.Struct, frozen=True):
     source_names: list[str]
     """Without their directories, which can be symbolic links on another machine."""
     token_count: int
-    content_hash: str
-    format_version: Literal[1] = 1
-
-
-class TrainedData(msgspec.Struct, frozen=True):
-    """Data that the weights were trained on, and that a ledger or `data-version.json` may lack."""
-
-    version: DataVersion
-    sequence_length: int
-    split_length: int = 0
-    format_version: Literal[1] = 1
+    source_hashes: list[str] = []
+    """Format 1 has only the token count."""
+    format_version: Literal[1, 2] = 2
 
 
 class _StoredDataVersion(msgspec.Struct, frozen=True):
@@ -64,10 +51,10 @@ def check_expected_data(
         return
     expected = msgspec.json.decode(path.read_bytes(), type=_ExpectedData)
     actual = _describe_data(config, version)
-    if (expected.revision, expected.source_names) == (
-        actual.revision,
-        actual.source_names,
-    ) and expected != actual:
+    if (expected.revision, expected.source_names) != (actual.revision, actual.source_names):
+        return
+    has_same_hashes = expected.source_hashes in ([], actual.source_hashes)
+    if expected.token_count != actual.token_count or not has_same_hashes:
         with contextlib.suppress(LogDamagedError):
             recorded = read_state(bundle.get_node_directory(name)).data
             if recorded and recorded.revision >= version.revision:
@@ -77,45 +64,6 @@ def check_expected_data(
             f"{expected.token_count:,} of `stagewise init`. Complete the copy or, "
             f"if this data is right, delete {path}."
         )
-
-
-def store_trained_data(
-    run_directory: RunDirectory, config: RunConfig, data: list[TrainedData]
-) -> None:
-    """Every bundle can be the directory of `--from-run` and of `backup` too."""
-    bundles = map(run_directory.get_bundle, get_node_addresses(config.cluster))
-    for directory in (run_directory, *bundles):
-        write_json(directory.path / TRAINED_DATA_FILE_NAME, data)
-
-
-def add_trained_data(run_directory: RunDirectory, item: TrainedData) -> None:
-    if item not in (stored := read_trained_data(run_directory)):
-        write_json(run_directory.path / TRAINED_DATA_FILE_NAME, [*stored, item])
-
-
-def keep_recorded_data(
-    run_directory: RunDirectory, recorded: DataVersion, previous: RunConfig
-) -> None:
-    """Store the ledger's data and history as trained, unless `data-version.json` has them."""
-    if recorded.sources and not read_data_version(run_directory, recorded.revision):
-        lengths = previous.model.sequence_length, previous.data.split_length
-        add_trained_data(run_directory, TrainedData(recorded, *lengths))
-
-
-def read_trained_data(run_directory: RunDirectory) -> list[TrainedData]:
-    path = run_directory.path / TRAINED_DATA_FILE_NAME
-    return msgspec.json.decode(path.read_bytes(), type=list[TrainedData]) if path.exists() else []
-
-
-def check_trained_data(trained_data: list[TrainedData], sampler: "Sampler") -> None:
-    """Raise `DataError` if `sampler` has another tokenizer, or holds out `trained_data`."""
-    for item in trained_data:
-        local = sampler.compute_version(item.sequence_length)
-        has_same_split = local.held_out_passages == item.version.held_out_passages
-        if has_same_split and local.is_same_data(item.version):
-            continue  # The ledger has accepted it, with another sample of the history's passages.
-        check_tokenizer(item.version, local)
-        check_held_out_part(item.version, local)
 
 
 def store_data_version(run_directory: RunDirectory, version: DataVersion, is_new: bool) -> None:
@@ -150,4 +98,5 @@ def _read_stored_version(run_directory: RunDirectory) -> DataVersion | None:
 
 def _describe_data(config: RunConfig, version: DataVersion) -> _ExpectedData:
     names = [os.path.basename(source.path) for source in config.data.sources]
-    return _ExpectedData(version.revision, names, version.token_count, version.content_hash)
+    hashes = [source.content_hash for source in version.summaries]
+    return _ExpectedData(version.revision, names, version.token_count, hashes)

@@ -13,8 +13,8 @@ import msgspec
 import tomlkit
 
 from stagewise.config import RunConfig, Section
-from stagewise.deployment.run_file import RENAMED_KEYS, RUN_FILE_FORMAT_VERSION
-from stagewise.protocol.settings import flatten_config
+from stagewise.deployment.run_file import RUN_FILE_FORMAT_VERSION
+from stagewise.protocol.settings import flatten_config, migrate_keys
 
 FORMAT_HEADER = "# A stagewise run file. docs/configuration.md describes every key."
 
@@ -36,9 +36,7 @@ def render_run_file(config: RunConfig) -> str:
 def update_run_file(text: str, stored: RunConfig, config: RunConfig) -> str:
     """Change the values of `text`, which holds `stored`, to `config`. Comments are preserved."""
     document = tomlkit.parse(text)
-    for (section_name, old_name), name in RENAMED_KEYS.items():
-        if old_name in (section := document.get(section_name, {})):
-            section[name] = section.pop(old_name)
+    migrate_keys(document)
     stored_values = flatten_config(stored)
     for key, value in flatten_config(config).items():
         if value != stored_values[key]:

@@ -21,17 +21,16 @@ from stagewise.deployment.settings import SettingError, Settings, convert_settin
 from stagewise.files import check_local_path
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.settings import (
-    STORED_RUN_DEFAULTS,
     flatten_config,
     flatten_sections,
     group_sections,
+    migrate_keys,
+    migrate_settings,
 )
 
 PRESET_DIRECTORY = Path(__file__).with_name("presets")
 MAX_RUN_FILE_BYTES = 1 << 24
 RUN_FILE_FORMAT_VERSION = 1
-RENAMED_KEYS = {("local", "bfloat16_worker_fraction"): "alternate_kernel_fraction"}
-"""The current name of each key that stored run files have under another name."""
 DERIVED_KEY_PREFIXES = (
     "model.",
     "optimizer.learning_rate",
@@ -40,6 +39,8 @@ DERIVED_KEY_PREFIXES = (
 )
 # The default rate suits small models with random weights, and would ruin trained ones.
 CHECKPOINT_DEFAULTS: Settings = {"optimizer": {"learning_rate": 2e-4}}
+MAX_DEFAULT_SEQUENCE_LENGTH = 1024
+"""For a new run from a checkpoint. A worker's memory and traffic grow with the length."""
 
 
 def load_config(
@@ -68,7 +69,11 @@ def load_config(
     known_model = base.model if base and is_known else None
     if config.model.checkpoint:
         config = convert_settings(_merge_settings(CHECKPOINT_DEFAULTS, settings))
-        model = _apply_checkpoint_shape(config.model, set(explicit.get("model", ())), known_model)
+        model, explicit_keys = config.model, set(explicit.get("model", ()))
+        had_default = adds_checkpoint and model.sequence_length == ModelConfig().sequence_length
+        if "sequence_length" not in (explicit_keys if had_default else settings["model"]):
+            model = msgspec.structs.replace(model, sequence_length=_select_sequence_length(model))
+        model = _apply_checkpoint_shape(model, explicit_keys, known_model)
         config = msgspec.structs.replace(config, model=model)
     check_relations(config)
     if config.model.checkpoint and known_model is None:
@@ -98,7 +103,7 @@ def read_stored_config(path: Path, bundle_file: Path | None = None) -> RunConfig
 
     `bundle_file` has the values that `init` derived, in case `path` omits them.
     """
-    defaults = STORED_RUN_DEFAULTS | {"data.reader_version": 1}
+    defaults = migrate_settings({})
     if bundle_file is not None and bundle_file.is_file():
         derived = flatten_config(read_stored_config(bundle_file))
         prefixes = (*defaults, *DERIVED_KEY_PREFIXES)
@@ -133,7 +138,8 @@ def read_settings(path: Path) -> Settings:
             f"{path} has format_version = {version!r}; this release reads "
             f"{RUN_FILE_FORMAT_VERSION}. Install the release that wrote it."
         )
-    return _resolve_paths(_rename_keys(settings), path.parent)
+    migrate_keys(settings)
+    return _resolve_paths(settings, path.parent)
 
 
 def parse_override(text: str) -> Settings:
@@ -146,15 +152,7 @@ def parse_override(text: str) -> Settings:
         value = tomllib.loads(f"value = {value_text}")["value"]
     except (tomllib.TOMLDecodeError, RecursionError):
         value = value_text
-    return _rename_keys({section: {name: value}})
-
-
-def _rename_keys(settings: Settings) -> Settings:
-    """A table that has both names of a key is left for `convert_settings` to refuse."""
-    for (section, old_name), name in RENAMED_KEYS.items():
-        table = settings.get(section)
-        if isinstance(table, dict) and old_name in table and name not in table:
-            table[name] = table.pop(old_name)
+    migrate_keys(settings := {section: {name: value}})
     return settings
 
 
@@ -204,6 +202,17 @@ def _resolve_paths(settings: Settings, base_directory: Path) -> Settings:
                 if key.endswith("_file") and isinstance(value, str):
                     cluster[key] = str(resolve_path(value))
     return settings
+
+
+def _select_sequence_length(model: ModelConfig) -> int:
+    from stagewise.model.huggingface import load_checkpoint_config
+
+    try:
+        settings = load_checkpoint_config(str(model.checkpoint))
+    except CheckpointError as error:
+        raise SettingError("model.checkpoint", model.checkpoint, str(error)) from error
+    limits = (getattr(settings, key, None) for key in ("max_position_embeddings", "sliding_window"))
+    return min(filter(None, (MAX_DEFAULT_SEQUENCE_LENGTH, *limits)))
 
 
 def _apply_checkpoint_shape(

@@ -23,12 +23,9 @@ from stagewise.deployment.control import (
     request_change,
     request_leader_state,
 )
-from stagewise.deployment.earlier_data import check_data_revision, check_recorded_revision
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import (
-    keep_recorded_data,
     read_data_version,
-    read_trained_data,
 )
 from stagewise.deployment.provisioning import write_shared_settings
 from stagewise.deployment.quorum_read import open_ledger
@@ -92,17 +89,15 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
 
 def _read_unedited_config(run_directory: RunDirectory, requested: RunConfig) -> RunConfig:
     """Return the run file without the operator's edits, of which no bundle has a record."""
-    from stagewise.data.sampler import Sampler
+    from stagewise.deployment.run_data import prepare_sampler
 
     config = run_directory.read_config()
     with open_ledger(run_directory, accepts_backup=True) as ledger:
         state = ledger.state
     if state.data is not None:
         location = find_checkpoint_metadata(run_directory, requested)
-        check_data_version(state.data, Sampler(replace_checkpoint(requested, location)).version)
-        stored_revisions = {item.version.revision for item in read_trained_data(run_directory)}
-        if state.data.revision not in {requested.data.revision, *stored_revisions}:
-            check_recorded_revision(run_directory, state.data, config)
+        sampler = prepare_sampler(run_directory, replace_checkpoint(requested, location))
+        check_data_version(state.data, sampler.version)
     revision, history = config.training.settings_revision, config.training.settings_history
     identifier = identify_settings(get_shared_settings(config))
     if history[-1:] == (identifier,):
@@ -221,21 +216,13 @@ def _remove_pending_verifiers(bundle: RunDirectory, config: RunConfig) -> RunCon
 def _check_data_change(
     run_directory: RunDirectory, bundle: RunDirectory, previous: RunConfig, config: RunConfig
 ) -> None:
-    from stagewise.data.sampler import Sampler
+    from stagewise.deployment.run_data import open_sampler, prepare_sampler
 
     if config.data.revision != previous.data.revision:
         with open_ledger(bundle) as ledger:
-            if ledger.state.data:
-                check_data_revision(run_directory, ledger.state.data, previous, config)
-                return keep_recorded_data(run_directory, ledger.state.data, previous)
-        is_unknown = not (
-            ledger.state.length or read_data_version(run_directory, previous.data.revision)
-        )
-        if is_unknown and config.data.revision > previous.data.revision:
-            raise DataError(
-                f"only the ledger identifies the data of data.revision = {previous.data.revision}, "
-                "against which the new data must be checked. Start the verifiers and try again."
-            )
+            recorded = ledger.state.data
+        if recorded:
+            return check_data_version(recorded, prepare_sampler(run_directory, config).version)
     if config.data.revision < previous.data.revision:
         raise DataError(
             f"data.revision = {config.data.revision}, but the run may have changed to the data of "
@@ -246,10 +233,10 @@ def _check_data_change(
     is_revision = config.data.revision > previous.data.revision
     stored = read_data_version(run_directory, previous.data.revision) if is_revision else None
     try:
-        previous_version = stored or Sampler(previous).version
+        previous_version = stored or open_sampler(run_directory, previous).version
     except DataError:  # The files have moved. The coordinator compares them with the ledger.
         return
-    version = Sampler(config).version
+    version = prepare_sampler(run_directory, config).version
     try:
         check_data_version(previous_version, version)
     except DataError as error:

@@ -12,13 +12,12 @@ import msgspec
 from stagewise.config import RunConfig
 from stagewise.coordinator.node import Coordinator
 from stagewise.dashboard.monitor import run_monitor
-from stagewise.data.sampler import Sampler
-from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation, check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import check_expected_data
 from stagewise.deployment.location import SystemLocator, locate_node
 from stagewise.deployment.node_lock import lock_node_directory
+from stagewise.deployment.run_data import open_sampler
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.run_update import check_verifier_addition
 from stagewise.files import write_json
@@ -79,7 +78,7 @@ async def serve_coordinator(
     """Run until cancelled."""
     config, credentials = _load_node(run_directory, name)
     directory = run_directory.get_node_directory(name)
-    sampler = Sampler(resolve_checkpoint(run_directory, config))
+    sampler = open_sampler(run_directory, config)
     check_expected_data(run_directory, name, config, sampler.version)
     _check_origin(run_directory, name, credentials.run_id, config)
     host = create_host(directory, credentials, link)
@@ -156,19 +155,6 @@ def run_until_signal(node: Coroutine[Any, Any, None]) -> None:
             await task
 
     run_event_loop(run_node())
-
-
-def read_first_data_config(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
-    """Return `config` with the `[data]` of the first coordinator's first start, if it is known."""
-    path = run_directory.get_node_directory(FIRST_COORDINATOR_NAME) / ORIGIN_FILE_NAME
-    try:
-        origin = msgspec.json.decode(path.read_bytes(), type=_Origin)
-        data = apply_stored_settings(config, flatten_sections(origin.config)).data
-    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-        return config
-    replace = msgspec.structs.replace
-    sources = (replace(item, path=str(run_directory.path / item.path)) for item in data.sources)
-    return replace(config, data=replace(data, sources=tuple(sources)))
 
 
 def _load_node(run_directory: RunDirectory, name: str) -> tuple[RunConfig, Credentials]:

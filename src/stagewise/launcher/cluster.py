@@ -23,7 +23,8 @@ from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.dashboard.monitor import URL_FILE_NAME
-from stagewise.data.checks import check_data
+from stagewise.data.text_sources import publish_text_token_files
+from stagewise.data.version import check_data_version
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
     replace_checkpoint,
@@ -31,13 +32,7 @@ from stagewise.deployment.checkpoint_metadata import (
 )
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
-from stagewise.deployment.earlier_data import (
-    check_data_revision,
-    check_recorded_revision,
-    find_recorded_versions,
-)
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.expected_data import check_trained_data, read_trained_data
 from stagewise.deployment.launch_settings import (
     list_recorded_settings,
     lower_quorum,
@@ -46,7 +41,9 @@ from stagewise.deployment.launch_settings import (
     restore_quorum,
     write_launch_settings,
 )
+from stagewise.deployment.lineage import read_lineage, store_lineage
 from stagewise.deployment.provisioning import provision_run
+from stagewise.deployment.run_data import prepare_sampler
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_update import (
     check_file_is_current,
@@ -54,7 +51,6 @@ from stagewise.deployment.run_update import (
     replace_history,
 )
 from stagewise.deployment.stored_status import read_longest_ledger
-from stagewise.deployment.trusted_nodes import read_first_data_config
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeExited, NodeSpec, Role
@@ -233,26 +229,14 @@ class LocalCluster:
         data_config = replace_checkpoint(config, metadata_location)
         if existing:
             check_continuation(existing, self.config)
-            if state.data is None or config.data.revision > state.data.revision:
-                check_trained_data(read_trained_data(run_directory), check_data(data_config))
-            trained = replace_checkpoint(existing, metadata_location)
-            if state.data and existing.data.revision > state.data.revision:  # The file has edits.
-                trained = read_first_data_config(run_directory, trained)
-                check_recorded_revision(run_directory, state.data, trained)
-            elif (
-                state.data and not state.data.sources and config.data.revision > state.data.revision
-            ):
-                # The file may have edits of [data], although only --set raises the revision.
-                first = read_first_data_config(run_directory, trained)
-                if find_recorded_versions(state.data, first, config.data.sources):
-                    trained = first
-            check_data_revision(run_directory, state.data, trained, data_config)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))
             predecessors = (get_shared_settings(run_directory.read_config()), state.settings)
             self.config = assign_revision(self.config, *predecessors)
-        if existing is None:
-            check_data(data_config)
+        lineage = read_lineage(run_directory, config)
+        is_new_data = state.data is None or config.data.revision > state.data.revision
+        sampler = prepare_sampler(run_directory, data_config, lineage, is_new_data)
+        check_data_version(state.data, sampler.version)
         if existing is None and config.model.checkpoint:
             check_checkpoint_weights(config.model)
         plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
@@ -260,6 +244,8 @@ class LocalCluster:
         run_directory.store_launch_path()
         credentials = provision_run(run_directory, self.config)
         store_checkpoint_metadata(run_directory, metadata_location)
+        store_lineage(run_directory, lineage)
+        publish_text_token_files(run_directory.path, config.data.revision, sampler.text_token_files)
         write_attack_plan(run_directory, plan)
         run_directory.nodes_file.unlink(missing_ok=True)
         run_directory.summary_file.unlink(missing_ok=True)

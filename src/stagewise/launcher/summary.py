@@ -6,6 +6,7 @@ import logging
 import msgspec
 
 from stagewise.coordinator.throughput import compute_goodput
+from stagewise.data.errors import NoHeldOutDataError
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
@@ -104,7 +105,7 @@ def _compute_validation_loss(run_directory: RunDirectory) -> float | None:
     try:
         with open_committed_model(run_directory) as model:
             return model.compute_validation_loss()
-    except DeploymentError as error:
+    except (DeploymentError, NoHeldOutDataError) as error:
         logger.warning("The summary has no validation loss: %s", error)
         return None
 

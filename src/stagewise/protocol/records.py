@@ -9,6 +9,7 @@ from itertools import groupby, pairwise
 import msgspec
 
 from stagewise.config import ModelConfig, StorageConfig
+from stagewise.protocol.data_records import DataVersion
 from stagewise.protocol.settings import SettingValues
 from stagewise.protocol.topology import Topology
 
@@ -66,11 +67,7 @@ class WorkerIdentity(msgspec.Struct, frozen=True):
     name: str
     """Untrusted text, as of the enrolment. `LedgerState.get_worker_name` has the current name."""
     is_pinned: bool = True
-    """Whether its invitation names a stage. Release 0.3.0 did not record it: see `Unpinning`."""
-
-    def needs_unpinning(self, invitation_id: str, stage_index: int | None) -> bool:
-        """Return whether an invitation with these fields shows that `is_pinned` is wrong."""
-        return self.is_pinned and invitation_id == self.invitation_id and stage_index is None
+    """Whether its invitation names a stage. Release 0.3.0 did not record it."""
 
 
 class WorkerMove(msgspec.Struct, frozen=True):
@@ -126,81 +123,6 @@ class StageCommit(msgspec.Struct, frozen=True):
     """The microbatches of each of `contributors` and of `auditors`, in the same order."""
     settings_hash: str = ""
     """Of the settings with which the verifier ran the step."""
-
-
-MAX_ADDED_TOKEN_COUNT = 4096
-PASSAGE_SAMPLE_SIZE = 4096
-
-
-class DataVersion(msgspec.Struct, frozen=True):
-    """Identifies the data from which sample IDs select their tokens."""
-
-    revision: int
-    fingerprint: str
-    token_count: int
-    content_hash: str = ""
-    """Of every token of the token files. Releases before 0.5.0 recorded only the fields above."""
-    sources: tuple[tuple[str, float], ...] = ()
-    """The fingerprint and the weight of each source."""
-    tokenizer_fingerprint: str = ""
-    """Empty if no source names its tokenizer."""
-    end_token_ids: tuple[int, ...] = ()
-    validation_fraction: float = 1.0
-    has_foreign_tokens: bool = False
-    """Whether a file has an unknown tokenizer, in a vocabulary that is larger than bytes need."""
-    prefix_hashes: tuple[int, ...] = ()
-    """Of some files or documents of each source. They show whether a revision keeps data."""
-    text_sources: tuple[str, ...] = ()
-    """The fingerprints of the sources that are split by their documents."""
-    trained_passages: tuple[int, ...] = ()
-    """The lowest hashes of the training part's passages. In a ledger's state, of all revisions."""
-    held_out_passages: tuple[tuple[int, ...], ...] = ()
-    """By source, the hashes in the same range of the passages that only the held-out part has."""
-    encoding_hash: str = ""
-    """Distinguishes tokenizers with one `tokenizer_fingerprint`. Empty if no source has one."""
-    added_token_hashes: tuple[tuple[int, int], ...] = ()
-    """The ID and the hash of the text of the added tokens with the lowest IDs."""
-    earlier_tokenizer_fingerprint: str = ""
-    """In a ledger's state, this and the two fields above also cover the earlier revisions."""
-
-    @property
-    def known_tokenizer_fingerprint(self) -> str:
-        return self.tokenizer_fingerprint or self.earlier_tokenizer_fingerprint
-
-    def add_history(self, previous: "DataVersion") -> "DataVersion":
-        """Return this version with what later revisions must also respect of `previous`."""
-        passages = sorted({*previous.trained_passages, *self.trained_passages})
-        added_tokens = sorted({*previous.added_token_hashes, *self.added_token_hashes})
-        return msgspec.structs.replace(
-            self,
-            trained_passages=tuple(passages[:PASSAGE_SAMPLE_SIZE]),
-            encoding_hash=self.encoding_hash or previous.encoding_hash,
-            added_token_hashes=tuple(added_tokens[:MAX_ADDED_TOKEN_COUNT]),
-            earlier_tokenizer_fingerprint=previous.known_tokenizer_fingerprint,
-        )
-
-    def _remove_history(self) -> "DataVersion":
-        return msgspec.structs.replace(
-            self,
-            trained_passages=(),
-            held_out_passages=(),
-            encoding_hash="",
-            added_token_hashes=(),
-            earlier_tokenizer_fingerprint="",
-        )
-
-    def is_same_data(self, recorded: "DataVersion") -> bool:
-        released = DataVersion(self.revision, self.fingerprint, self.token_count)
-        return recorded._remove_history() in (self._remove_history(), released)
-
-
-class DataPeriod(msgspec.Struct, frozen=True):
-    """The `DataVersion.sources` of the samples from an ID on."""
-
-    first_sample_id: int
-    sources: tuple[tuple[str, float], ...]
-    end_token_ids: tuple[int, ...] = ()
-    validation_fraction: float = 0.0
 
 
 class Validation(msgspec.Struct, frozen=True):
@@ -272,7 +194,7 @@ class Renaming(Record, frozen=True):
 
 
 class Unpinning(Record, frozen=True):
-    """Workers of release 0.3.0 presented their invitations again, and these name no stage."""
+    """Clears `is_pinned`. Only the ledgers of releases 0.4.0 and 0.5.0 have this record."""
 
     worker_ids: tuple[int, ...]
 

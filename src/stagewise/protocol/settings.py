@@ -4,7 +4,7 @@ Every key of the run file is shared, unless `NODE_KEY_PREFIXES` names it. A node
 settings from the ledger, so its own run file cannot make it differ from the other nodes.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, MutableMapping
 from typing import Any
 
 import msgspec
@@ -29,7 +29,30 @@ STORED_RUN_DEFAULTS: SettingValues = {
 }
 """The value of each key for a stored run that omits it. A key needs an entry if its default would
 change the behavior of a run that an earlier release stored."""
+REPLACED_KEYS: dict[str, str | None] = {
+    "local.bfloat16_worker_fraction": "alternate_kernel_fraction",
+    "data.reader_version": None,
+}
+"""For each key of an earlier release, its current name in the section, or None if it has none."""
 SETTINGS_HASH_BYTES = 8
+
+
+def migrate_keys(sections: Mapping[str, Any]) -> None:
+    """Apply `REPLACED_KEYS` in place. A table that has both names of a key stays invalid."""
+    for key, name in REPLACED_KEYS.items():
+        section_name, _, old_name = key.partition(".")
+        table = sections.get(section_name)
+        if isinstance(table, MutableMapping) and old_name in table:
+            if name is None:
+                del table[old_name]
+            elif name not in table:
+                table[name] = table.pop(old_name)
+
+
+def migrate_settings(stored: SettingValues) -> SettingValues:
+    """Return the settings that any release has stored, as this release would store them."""
+    migrate_keys(sections := group_sections(stored))
+    return STORED_RUN_DEFAULTS | flatten_sections(sections)
 
 
 def flatten_sections(sections: Mapping[str, Mapping[str, Any]]) -> SettingValues:
@@ -61,7 +84,7 @@ def get_shared_settings(config: RunConfig) -> SettingValues:
 
 def apply_stored_settings(config: RunConfig, stored: SettingValues) -> RunConfig:
     """Return `config` with the values of `stored`, which an earlier release may have written."""
-    stored = STORED_RUN_DEFAULTS | stored
+    stored = migrate_settings(stored)
     values = {key: stored.get(key, value) for key, value in flatten_config(config).items()}
     return msgspec.convert(group_sections(values), RunConfig)
 

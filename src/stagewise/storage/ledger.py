@@ -20,7 +20,8 @@ from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
 from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.records import AnyRecord, DataVersion, Epoch, Genesis, Record
+from stagewise.protocol.data_records import DataVersion
+from stagewise.protocol.records import AnyRecord, Epoch, Genesis, Record
 from stagewise.protocol.storage import (
     AnnounceLedger,
     EncodedLedgerState,
@@ -263,7 +264,7 @@ class Ledger:
             Epoch(
                 election.epoch,
                 self._name,
-                data=data if data and self.state.is_new_data(data) else None,
+                data=data if data and data.supersedes(self.state.data) else None,
                 verifiers=members.verifiers,
                 topology=topology,
             )

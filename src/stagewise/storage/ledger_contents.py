@@ -10,11 +10,10 @@ from itertools import chain, filterfalse, islice
 import msgspec
 
 from stagewise.config import ModelConfig, RunConfig, StorageConfig
+from stagewise.protocol.data_records import DataPeriod, DataVersion
 from stagewise.protocol.records import (
     BlobId,
     Commit,
-    DataPeriod,
-    DataVersion,
     Evidence,
     Placement,
     Validation,

@@ -10,12 +10,12 @@ from itertools import chain, filterfalse
 import msgspec
 
 from stagewise.config import RunConfig
+from stagewise.data.history import extend_periods, rewind_periods
+from stagewise.protocol.data_records import DataPeriod, DataVersion
 from stagewise.protocol.records import (
     Assignment,
     BlobId,
     Commit,
-    DataPeriod,
-    DataVersion,
     Enrolment,
     Epoch,
     Eviction,
@@ -165,25 +165,16 @@ class LedgerState(LedgerContents):
         self.storage = record.storage or self.storage
         if self.needs_unused_epoch:
             self.history_id, self.needs_unused_epoch = record.epoch, False
-        if record.data:
-            self._adopt_data(record.data)
+        if record.data and record.data.supersedes(self.data):
+            self.data_periods = self.plan_data_periods(record.data)
+            self.data = record.data.add_history(self.data) if self.data else record.data
 
-    def is_new_data(self, data: DataVersion) -> bool:
-        """Return whether an `Epoch` with `data` changes the revision, or completes its record."""
-        if self.data is None or data.revision > self.data.revision:
-            return True
-        return not self.data_periods and data.is_same_data(self.data)
-
-    def _adopt_data(self, data: DataVersion) -> None:
-        if not self.is_new_data(data):
-            return
-        previous = self.data or data
-        self.data = data.add_history(self.data) if self.data else data
-        if data.sources:
-            first_id = self.next_sample_id if data.revision > previous.revision else 0
-            self.data_periods.append(
-                DataPeriod(first_id, data.sources, data.end_token_ids, data.validation_fraction)
-            )
+    def plan_data_periods(self, data: DataVersion) -> list[DataPeriod]:
+        """Return what `data_periods` is after an `Epoch` with `data`."""
+        if not data.supersedes(self.data):
+            return self.data_periods
+        position = self.committed_step_count, self.next_sample_id
+        return extend_periods(self.data_periods, data, *position, self.model.sequence_length)
 
     def _apply_initialization(self, record: Initialization) -> None:
         self.initial_stages = [
@@ -296,12 +287,7 @@ class LedgerState(LedgerContents):
         self.stages = [*self.get_retained_stages().get(version, [None] * len(self.stages))]
         cursor = self.cursors[version] if version else Cursor()
         self.next_sample_id, self.retry_counts = cursor.next_sample_id, dict(cursor.retry_counts)
-        self.data_periods = [
-            msgspec.structs.replace(
-                item, first_sample_id=min(item.first_sample_id, self.next_sample_id)
-            )
-            for item in self.data_periods
-        ]
+        self.data_periods = rewind_periods(self.data_periods, version, self.next_sample_id)
         self.accepted_microbatch_counts = dict(cursor.accepted_microbatch_counts)
         self.audited_microbatch_counts = dict(cursor.audited_microbatch_counts)
         self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts

@@ -11,13 +11,13 @@ from stagewise.config import ModelConfig, RunConfig
 from stagewise.protocol.settings import (
     FIXED_KEY_PREFIXES,
     REVISION_KEY,
-    STORED_RUN_DEFAULTS,
     SettingValues,
     apply_stored_settings,
     describe_changes,
     flatten_sections,
     get_shared_settings,
     hash_config,
+    migrate_settings,
 )
 from stagewise.storage.errors import RecordError, SettingsConflictError
 
@@ -74,7 +74,7 @@ def validate_settings(model: ModelConfig, recorded: SettingValues, new: SettingV
         raise RecordError(f"the settings are invalid: {error}") from None
     previous = flatten_sections({"model": msgspec.to_builtins(model)})
     if recorded:
-        previous |= STORED_RUN_DEFAULTS | recorded
+        previous |= migrate_settings(recorded)
     changes = describe_changes(previous, new)
     if fixed_changes := [change for change in changes if change.startswith(FIXED_KEY_PREFIXES)]:
         raise RecordError(f"a run that has started cannot change {'; '.join(fixed_changes)}")
@@ -107,6 +107,6 @@ def assign_revision(config: RunConfig, *predecessors: SettingValues) -> RunConfi
     """Return `config` with a revision above that of each predecessor from which it differs."""
     values, revision = get_shared_settings(config), config.training.settings_revision
     for previous in filter(None, predecessors):
-        has_changes = bool(describe_changes(STORED_RUN_DEFAULTS | previous, values))
+        has_changes = bool(describe_changes(migrate_settings(previous), values))
         revision = max(revision, previous[REVISION_KEY] + has_changes)
     return replace(config, training=replace(config.training, settings_revision=revision))

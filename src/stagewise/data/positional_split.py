@@ -1,20 +1,26 @@
-"""Splits a shard into training and held-out tokens. Adding files to a source moves no token."""
+"""Splits a source by the positions of its tokens, which is safe only while no token changes.
+
+These rules serve the default corpus, and the sources on which a release up to 0.5.0 has trained.
+They are part of the stored format: they give the sample IDs in those ledgers their meaning.
+
+- `every_tail` holds out the end of every file.
+- `tail` skips some of the files whose share is less than a window.
+- `text_windows` holds out short documents whole, and single windows of long ones.
+"""
 
 import bisect
 import functools
-import heapq
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
 
-from stagewise.config import RunConfig
 from stagewise.data.sources import Shard
+from stagewise.data.windows import Windows
+from stagewise.protocol.data_records import Split
 
 PREFIX_TOKEN_COUNT = 1024
 HASH_BIT_COUNT = 48
-PREFIX_HASH_COUNT = 64
 GOLDEN_RATIO = 1.618033988749895
 """The fractional parts of its multiples spread the held-out windows evenly, at any fraction."""
 FRACTION_COUNT = 1 << 24
@@ -28,21 +34,32 @@ class ShardSplit(NamedTuple):
     held_out: list[np.ndarray]
 
 
-def split_shards(shards: list[Shard], fraction: float, config: RunConfig) -> list[ShardSplit]:
-    """Splits a source's text by its documents, and holds out the ends of its token files."""
-    window_length, split_length = config.model.sequence_length + 1, config.data.split_length
-    if not shards[0].is_text:
-        selected = _select_held_out_files(shards, fraction, window_length)
-        return [
-            _split_end(shard.tokens, fraction, window_length)
-            if index in selected or config.data.reader_version == 1
-            else ShardSplit([shard.tokens], [])
-            for index, shard in enumerate(shards)
-        ]
-    split = _split_text(shards[0], fraction, split_length or window_length)
-    if 0 < split_length < window_length:
-        split = ShardSplit(*([np.concatenate(arrays)] for arrays in split))
-    return [split]
+def split_by_position(
+    shards: list[Shard], sequence_length: int, split: Split
+) -> tuple[Windows, Windows]:
+    """Returns the training windows and the held-out windows."""
+    pairs = list(zip(shards, _split_shards(shards, sequence_length, split), strict=True))
+    training = [(shard, tokens) for shard, parts in pairs for tokens in parts.training]
+    held_out = [(shard, tokens) for shard, parts in pairs for tokens in parts.held_out]
+    return (
+        Windows.from_arrays(training, sequence_length),
+        Windows.from_arrays(held_out, sequence_length),
+    )
+
+
+def _split_shards(shards: list[Shard], sequence_length: int, split: Split) -> list[ShardSplit]:
+    if split.rule == "text_windows":
+        parts = _split_text(shards[0], split.fraction, split.length)
+        if split.length <= sequence_length:
+            parts = ShardSplit(*([np.concatenate(arrays)] for arrays in parts))
+        return [parts]
+    selected = _select_held_out_files(shards, split.fraction, split.length)
+    return [
+        _split_end(shard.tokens, split.fraction, split.length)
+        if index in selected or split.rule == "every_tail"
+        else ShardSplit([shard.tokens], [])
+        for index, shard in enumerate(shards)
+    ]
 
 
 def _select_held_out_files(shards: list[Shard], fraction: float, window_length: int) -> set[int]:
@@ -57,7 +74,7 @@ def _select_held_out_files(shards: list[Shard], fraction: float, window_length: 
 
 
 def _split_text(shard: Shard, fraction: float, window_length: int) -> ShardSplit:
-    split_documents = functools.partial(_split_documents, _list_units(shard), window_length)
+    split_documents = functools.partial(_split_documents, _list_documents(shard), window_length)
 
     def has_window(arrays: list[np.ndarray]) -> bool:
         return any(len(tokens) >= window_length for tokens in arrays)
@@ -76,12 +93,6 @@ def _split_text(shard: Shard, fraction: float, window_length: int) -> ShardSplit
     # A run drops its partial window at the start, so that it keeps its last end token.
     runs = [run[(len(run) - 1) % (window_length - 1) :] for run in split.training]
     return ShardSplit(runs, split.held_out)
-
-
-def sample_prefix_hashes(shards: Iterable[Shard]) -> list[int]:
-    """Two sources that share many of their tokens also share one of these hashes."""
-    lengths = {_hash_prefix(unit): len(unit) for shard in shards for unit in _list_units(shard)}
-    return heapq.nsmallest(PREFIX_HASH_COUNT, lengths, key=lambda key: key / (lengths[key] + 1))
 
 
 def _split_end(tokens: np.ndarray, fraction: float, window_length: int) -> ShardSplit:
@@ -115,9 +126,8 @@ def _split_documents(
     return ShardSplit(training, [np.concatenate(whole_documents), *ranges])
 
 
-def _list_units(shard: Shard) -> list[np.ndarray]:
-    """Returns the parts that are split independently: the documents, or the whole file."""
-    if not (shard.is_text and shard.metadata):
+def _list_documents(shard: Shard) -> list[np.ndarray]:
+    if shard.metadata is None:
         return [shard.tokens]
     ends = np.flatnonzero(shard.tokens[:-1] == shard.metadata.end_token_id) + 1
     return np.split(shard.tokens, ends)

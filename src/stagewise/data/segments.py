@@ -1,0 +1,134 @@
+"""Cuts tokens into segments, and gives each a key that depends only on its content.
+
+A segment is a document. A long document, or a file without document boundaries, is cut after the
+passages that have the highest hashes (content-defined chunking). So equal text gives equal segments
+at any offset of any file, and an edit changes only the segments around it.
+
+Ledgers store keys and passage hashes, and the held-out part of a run follows from them. A change
+of any hash or cut therefore needs a new `SplitRule`.
+"""
+
+import functools
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+
+from stagewise.data.sources import Shard
+
+KEY_COUNT = 1 << 64
+PASSAGE_LENGTH = 32
+"""A passage is a run of this many tokens, at any offset."""
+PASSAGE_SAMPLE_SIZE = 4096
+MAX_LENGTH_FACTOR = 4
+"""A segment has at most this many times `min_length` tokens, and a shorter document is not cut."""
+CHUNK_TOKEN_COUNT = 1 << 17
+SEGMENT_DTYPE = np.dtype(
+    [("shard_index", "<i4"), ("start", "<i8"), ("stop", "<i8"), ("key", "<u8"), ("is_whole", "?")]
+)
+"""`is_whole` is true for a complete document."""
+_TOKEN_HASHES = np.frombuffer(blake3(b"segments").digest(8 << 16), "<u8")
+
+
+class Scan(NamedTuple):
+    """The result of one pass over some tokens."""
+
+    segments: np.ndarray
+    """Those whose keys are below the limit, in the order of the files."""
+    training_passages: np.ndarray
+    held_out_passages: np.ndarray
+    """The lowest distinct hashes of the passages that end outside and inside `segments`. The
+    second sample is complete only within the range of the first."""
+
+    @property
+    def passage_hashes(self) -> np.ndarray:
+        """The overlap of two such samples estimates that of their corpora."""
+        return _merge_samples(self.training_passages, self.held_out_passages)
+
+
+def compute_key_limit(fraction: float) -> int:
+    return min(int(fraction * KEY_COUNT), KEY_COUNT - 1)
+
+
+def scan_shards(shards: Sequence[Shard], min_length: int, key_limit: int) -> Scan:
+    """Reads each large file only once on a machine."""
+    parts, samples = [], [np.empty(0, np.uint64)] * 2
+    for shard_index, shard in enumerate(shards):
+        compute = functools.partial(_scan_shard, shard, min_length, key_limit)
+        cache_key = ("segments", shard.content_hash, min_length, key_limit)
+        content = shard.file.compute_cached(compute, cache_key) if shard.file else compute()
+        segments, *passages = msgspec.msgpack.decode(content)
+        parts.append(np.frombuffer(segments, SEGMENT_DTYPE).copy())
+        parts[-1]["shard_index"] = shard_index
+        for index, hashes in enumerate(passages):
+            samples[index] = _merge_samples(samples[index], np.frombuffer(hashes, np.uint64))
+    return Scan(np.concatenate(parts), *samples)
+
+
+def _scan_shard(shard: Shard, min_length: int, key_limit: int) -> bytes:
+    """Each chunk starts at a cut, so the result is independent of `CHUNK_TOKEN_COUNT`."""
+    token_count, start = len(shard.tokens), 0
+    chunk_length = max(CHUNK_TOKEN_COUNT, 4 * MAX_LENGTH_FACTOR * min_length)
+    content = bytearray()
+    training = held_out = np.empty(0, np.uint64)
+    while start < token_count:
+        stop = min(start + chunk_length, token_count)
+        origin = max(0, start - min_length - PASSAGE_LENGTH)
+        # The hash of a range is the sum of the hashes of its pairs of adjacent tokens.
+        values = _TOKEN_HASHES.take(shard.tokens[origin:stop].astype(np.uint16))
+        sums = np.zeros(len(values), np.uint64)
+        np.cumsum(values[:-1] * values[1:].byteswap(), out=sums[1:])
+        passage_hashes = sums[PASSAGE_LENGTH - 1 :] - sums[: 1 - PASSAGE_LENGTH]
+        is_candidate = passage_hashes >= KEY_COUNT - KEY_COUNT // min_length
+        candidates = np.flatnonzero(is_candidate) + origin + PASSAGE_LENGTH
+        boundaries = shard.find_document_boundaries(origin, stop)
+        cuts = _select_cuts(candidates, boundaries, start, stop, min_length)
+        segments = np.zeros(len(cuts) - 1, SEGMENT_DTYPE)
+        segments["start"], segments["stop"] = cuts[:-1], cuts[1:]
+        first, last = cuts[:-1] - origin, cuts[1:] - origin - 1
+        segments["key"] = values[first] + sums[last] - sums[first]
+        is_boundary = boundaries[boundaries.searchsorted(cuts)] == cuts
+        segments["is_whole"] = is_boundary[:-1] & is_boundary[1:]
+        is_held_out = segments["key"] < key_limit
+        content += segments[is_held_out].tobytes()
+        max_hash = training[-1] if len(training) == PASSAGE_SAMPLE_SIZE else KEY_COUNT - 1
+        indices = np.flatnonzero(passage_hashes <= max_hash)
+        owners = cuts.searchsorted(indices + origin + PASSAGE_LENGTH) - 1
+        is_owned = (owners >= 0) & (owners < len(segments))
+        hashes, is_inside = passage_hashes[indices[is_owned]], is_held_out[owners[is_owned]]
+        training = _merge_samples(training, hashes[~is_inside])
+        held_out = _merge_samples(held_out, hashes[is_inside])
+        start = int(cuts[-1])
+    return msgspec.msgpack.encode((content, training.tobytes(), held_out.tobytes()))
+
+
+def _select_cuts(
+    candidates: np.ndarray, boundaries: np.ndarray, start: int, stop: int, min_length: int
+) -> np.ndarray:
+    """Returns the cuts from `start`, which is one, up to `stop`."""
+    max_length = MAX_LENGTH_FACTOR * min_length
+    end_indices = boundaries.searchsorted(candidates)
+    document_starts = boundaries[end_indices - 1]
+    is_eligible = (boundaries[end_indices] - document_starts > max_length) & (
+        candidates - document_starts >= PASSAGE_LENGTH
+    )
+    candidates, document_starts = candidates[is_eligible], document_starts[is_eligible]
+    # The distance from the previous cut, not candidate, would depend on all earlier tokens.
+    distances = np.minimum(np.diff(candidates, prepend=0), candidates - document_starts)
+    cuts = np.union1d(candidates[distances >= min_length], boundaries)
+    cuts = np.append(start, cuts[(cuts > start) & (cuts <= stop)])
+    ends = np.append(cuts[1:], stop)
+    counts = np.maximum(1, -((cuts - ends) // max_length))
+    ordinals = np.arange(counts.sum()) - np.repeat(counts.cumsum() - counts, counts)
+    return np.repeat(cuts, counts) + ordinals * max_length
+
+
+def _merge_samples(sample: np.ndarray, hashes: np.ndarray) -> np.ndarray:
+    if len(sample) == PASSAGE_SAMPLE_SIZE:
+        hashes = hashes[hashes < sample[-1]]
+    if not len(hashes):
+        return sample
+    values = np.sort(np.concatenate((sample, hashes)))  # `np.unique` is many times slower.
+    return values[np.append(True, values[1:] != values[:-1])][:PASSAGE_SAMPLE_SIZE]
