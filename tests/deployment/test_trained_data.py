@@ -8,6 +8,7 @@ import shutil
 import numpy as np
 import pytest
 import tomlkit
+import torch
 import transformers
 from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
@@ -87,6 +88,23 @@ def test_evaluate_refuses_other_data(root):
     assert "differs from that of the run" in invoke_command(
         "evaluate", root / "run", expected_status=1
     )
+
+
+def test_evaluate_takes_another_corpus_with_the_tokenizer_of_the_run(root):
+    (text_file := root / "test.txt").write_text(text := "It has two documents. " * 20)
+    command = "evaluate", root / "run", "--json", "--data"
+    result = json.loads(invoke_command(*command, text_file))
+    invoke_command("export", root / "run", "-o", root / "model")
+    tokenizer = transformers.AutoTokenizer.from_pretrained(root / "model")
+    length = RunDirectory(root / "run").read_config().model.sequence_length
+    tokens = torch.tensor([*tokenizer(text).input_ids, tokenizer.eos_token_id])
+    samples = tokens.unfold(0, length + 1, length)
+    model = transformers.AutoModelForCausalLM.from_pretrained(root / "model")
+    expected = model(samples, labels=samples).loss.item()
+    assert result["sample_count"] == len(samples)
+    assert result["validation_loss"] == pytest.approx(expected, rel=1e-5)
+    invoke_command("prepare-data", text_file, "-o", root / "bytes.bin")
+    assert "another tokenizer" in invoke_command(*command, root / "bytes.bin", expected_status=1)
 
 
 def test_data_revision_cannot_change_the_tokenizer(root):

@@ -4,7 +4,7 @@ import json
 
 import click
 
-from stagewise.cli.options import outdated_option, pass_run_directory, step_option
+from stagewise.cli.options import LocalPath, outdated_option, pass_run_directory, step_option
 from stagewise.deployment.run_directory import RunDirectory
 
 
@@ -21,6 +21,12 @@ from stagewise.deployment.run_directory import RunDirectory
     help="The number of held-out sequences.",
 )
 @click.option(
+    "--data",
+    "corpus_path",
+    type=LocalPath(),
+    help="Use this corpus, in any format of data.sources, instead of the run's held-out part.",
+)
+@click.option(
     "--device",
     type=click.Choice(["cpu", "cuda", "mps"], case_sensitive=False),
     default="cpu",
@@ -33,6 +39,7 @@ def command(
     step: int | None,
     allows_outdated: bool,
     sample_count: int,
+    corpus_path: str | None,
     device: str,
     is_json: bool,
 ) -> None:
@@ -48,8 +55,13 @@ def command(
     if not torch.get_device_module(device).is_available():
         raise click.BadParameter(f"PyTorch finds no {device} device", param_hint="--device")
     with open_committed_model(run_directory, step, allows_outdated) as model:
-        loss = model.compute_validation_loss(sample_count, device)
-        sample_count = model.sampler.count_validation_samples(sample_count)
+        if corpus_path is None:
+            loss = model.compute_validation_loss(sample_count, device)
+            sample_count = model.sampler.count_validation_samples(sample_count)
+        else:
+            samples = model.read_corpus_samples(corpus_path, sample_count)
+            loss, sample_count = model.compute_loss(samples, device), len(samples)
+    description = "held-out samples" if corpus_path is None else f"samples of {corpus_path}"
     if is_json:
         result = {"step": model.step, "sample_count": sample_count, "validation_loss": loss}
         click.echo(json.dumps(result))
@@ -57,5 +69,5 @@ def command(
         perplexity = torch.tensor(loss, dtype=torch.float64).exp().item()  # May overflow to inf.
         click.echo(
             f"After {model.step:,} steps: validation loss {loss:.4f}, perplexity "
-            f"{perplexity:,.2f}, on {sample_count:,} held-out samples."
+            f"{perplexity:,.2f}, on {sample_count:,} {description}."
         )

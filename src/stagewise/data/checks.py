@@ -50,7 +50,7 @@ def check_data(
         check_repeated_files(path, files)
     sampler = open_sampler(config)
     shards = [shard for source in sampler.sources for shard in source.shards]
-    _check_tokenizers(config, shards)
+    check_tokenizers(config, shards)
     for source in sampler.sources:
         _check_short_files(source, config.model.sequence_length)
     for shard in shards:
@@ -142,7 +142,7 @@ def _check_added_tokens(tables: dict[str, dict[int, str]]) -> None:
                 )
 
 
-def _check_tokenizers(config: RunConfig, shards: list[Shard]) -> None:
+def check_tokenizers(config: RunConfig, shards: list[Shard]) -> None:
     """Refuses a run in which one token ID would have two meanings."""
     descriptions: dict[str, str] = {}
     if tokenizer := load_checkpoint_tokenizer(config.model.checkpoint):

@@ -17,12 +17,14 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 import torch
 from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.data.checks import find_run_tokenizer, match_data_tokenizer
 from stagewise.data.errors import DataError
+from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
 from stagewise.data.text_sources import read_text_token_files
 from stagewise.data.tokenizer import Tokenizer
@@ -102,14 +104,22 @@ class CommittedModel:
             )
         return weights
 
-    @torch.no_grad()
+    def read_corpus_samples(self, path: str, max_count: int) -> np.ndarray:
+        """Returns samples of another corpus. Text gets the run's tokenizer."""
+        find_tokenizer = functools.partial(find_run_tokenizer, self.config, self._text_token_files)
+        return read_evaluation_samples(path, max_count, self.config, self._data, find_tokenizer)
+
     def compute_validation_loss(
         self, sample_count: int = DEFAULT_SAMPLE_COUNT, device: str = "cpu"
     ) -> float:
         """Returns the mean token loss of the first `sample_count` held-out samples, in nats."""
-        samples = torch.from_numpy(self.sampler.get_validation_samples(sample_count))
+        return self.compute_loss(self.sampler.get_validation_samples(sample_count), device)
+
+    @torch.no_grad()
+    def compute_loss(self, tokens: np.ndarray, device: str = "cpu") -> float:
+        """Returns the mean token loss of the rows of `tokens`, in nats."""
         # A small held-out split repeats its samples. Each is computed once and weighted.
-        samples, counts = samples.unique(dim=0, return_counts=True)
+        samples, counts = torch.from_numpy(tokens).unique(dim=0, return_counts=True)
         batches = samples.split(max(1, VALIDATION_BATCH_TOKENS // samples.shape[1]))
         outputs = [batch[:, :-1] for batch in batches]
         for stage_index in range(self.config.model.stage_count):
@@ -119,7 +129,7 @@ class CommittedModel:
                 inputs, labels = outputs[index].to(device), batch[:, 1:].to(device)
                 outputs[index] = run_stage(layout, parameters, inputs, labels).cpu()
             del parameters  # Frees this stage before the next one is loaded.
-        loss = (torch.cat(outputs).mean(1) * counts).sum().item() / sample_count
+        loss = (torch.cat(outputs).mean(1) * counts).sum().item() / len(tokens)
         if not math.isfinite(loss):
             raise DeploymentError(
                 f"the validation loss after {self.step:,} steps is {loss}: the training has "

@@ -1,0 +1,46 @@
+"""Reads the samples of a corpus on which a run is evaluated, but not trained."""
+
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from stagewise.config import DataConfig, DataSource, RunConfig, TrainingConfig
+from stagewise.data.checks import check_tokenizers
+from stagewise.data.documents import ReadOptions, find_document_files
+from stagewise.data.errors import DataError
+from stagewise.data.preparation import prepare_token_file
+from stagewise.data.sampler import Sampler
+from stagewise.data.sources import find_token_files
+from stagewise.data.tokenizer import Tokenizer
+from stagewise.data.version import check_tokenizer
+from stagewise.protocol.data_records import DataVersion
+
+
+def read_evaluation_samples(
+    path: str,
+    max_count: int,
+    config: RunConfig,
+    recorded: DataVersion | None,
+    find_tokenizer: Callable[[], Tokenizer | None],
+) -> np.ndarray:
+    """Returns distinct samples from all of `path`. They do not depend on `training.seed`."""
+    data = DataConfig(sources=(DataSource(path=path),), validation_fraction=0)
+    config, token_files = replace(config, data=data, training=TrainingConfig()), {}
+    with tempfile.TemporaryDirectory() as directory:
+        if not find_token_files(path):
+            if (tokenizer := find_tokenizer()) is None:
+                raise DataError(
+                    f"the run's token files name no tokenizer for the text of {path}. Tokenize it "
+                    "with `stagewise prepare-data --tokenizer`."
+                )
+            token_files[path] = Path(directory, "text.bin")
+            files = find_document_files(path, ReadOptions())[0]
+            prepare_token_file(files, ReadOptions(), tokenizer, token_files[path])
+        sampler = Sampler(config, token_files)
+        check_tokenizers(config, sampler.sources[0].shards)
+        if recorded is not None:
+            check_tokenizer(recorded, sampler.version)
+        return sampler.get_samples(range(min(max_count, *sampler.count_training_samples())))
