@@ -59,17 +59,7 @@ def read_attack_plan(run_directory: RunDirectory) -> AttackPlan:
     path = _get_plan_file(run_directory)
     if not path.exists():
         return AttackPlan()
-    plan = msgspec.json.decode(path.read_bytes(), type=AttackPlan)
-    attacks = {name: _migrate_attack(text) for name, text in plan.attacks.items()}
-    return msgspec.structs.replace(plan, attacks=attacks)
-
-
-def _migrate_attack(text: str) -> str:
-    """Replace an adversary that only release 0.3.0 has with `scale`."""
-    name, *options = text.split(",")
-    if name not in ("shrink", "radial", "null_space"):
-        return text
-    return ",".join(["scale", *(item for item in options if item.startswith("start_step="))])
+    return msgspec.json.decode(path.read_bytes(), type=AttackPlan)
 
 
 def write_attack_plan(run_directory: RunDirectory, plan: AttackPlan) -> None:
