@@ -65,13 +65,17 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):
-    """The optimizer, with linear warm-up, cosine decay and global gradient clipping."""
+    """The optimizer, with a learning-rate schedule and global gradient clipping."""
 
     name: Literal["adamw", "muon"] = "muon"
     """`muon` applies Muon to the matrices of the layers, and AdamW to the other parameters."""
     learning_rate: PositiveFloat = 5e-3
     """The peak rate. Each step divides its rate by the square root of the steps in flight."""
     warmup_steps: NonNegativeInt = 20
+    decay_start_step: NonNegativeInt = 0
+    """The rate stays at its peak from the end of the warm-up until this step."""
+    decay_shape: Literal["cosine", "linear", "sqrt"] = "cosine"
+    """`sqrt` falls with 1 minus the square root of the elapsed fraction of the decay."""
     decay_steps: PositiveInt = 1000
     """The step at which the learning rate reaches its final value."""
     final_learning_rate_fraction: Fraction = 0.02

@@ -290,3 +290,15 @@ def test_new_run_from_another_runs_file_is_based_on_its_own_settings(tmp_path):
     invoke_command("init", tmp_path / "second", *arguments)
     config = RunDirectory(tmp_path / "second").read_config()
     assert is_based_on(config, get_shared_settings(config))
+
+
+def test_configure_accepts_the_history_of_an_earlier_release_and_shows_the_rate(tmp_path):
+    overrides = [f"{RATE_KEY}=0.02", "optimizer.warmup_steps=0"]
+    with start_cluster(tmp_path, overrides=overrides, stage_count=1, steps=1) as cluster:
+        cluster.wait_until_finished()
+        edit_run_file(
+            tmp_path, "settings_history = []", 'settings_history = ["0:0123456789abcdef"]'
+        )
+        options = "--set=optimizer.decay_steps=2", "--set=optimizer.decay_shape=Linear"
+        output = invoke_command("configure", tmp_path, *options)
+    assert "The learning rate of step 1 changes from 0.02 to 0.0102." in output

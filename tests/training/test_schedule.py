@@ -26,3 +26,18 @@ def test_schedule_without_warmup_starts_at_the_peak():
 def test_rate_falls_with_the_square_root_of_the_depth():
     rates = [compute_learning_rate(OptimizerConfig(), 500, depth) for depth in (1, 4)]
     assert rates[1] == pytest.approx(rates[0] / 2)
+
+
+@pytest.mark.parametrize(
+    ("shape", "remaining_fraction"), [("cosine", 0.853553), ("linear", 0.75), ("sqrt", 0.5)]
+)
+def test_rate_is_constant_until_a_late_decay(shape, remaining_fraction):
+    config = OptimizerConfig(
+        learning_rate=1.0,
+        warmup_steps=10,
+        decay_start_step=800,
+        decay_shape=shape,
+        final_learning_rate_fraction=0.1,
+    )
+    rates = [compute_learning_rate(config, step) for step in (4, 10, 500, 800, 850, 1000, 5000)]
+    assert rates == pytest.approx([0.5, 1, 1, 1, 0.1 + 0.9 * remaining_fraction, 0.1, 0.1])

@@ -28,6 +28,7 @@ from stagewise.protocol.settings import (
     NODE_KEY_PREFIXES,
     REVISION_KEY,
     SettingValues,
+    apply_stored_settings,
     describe_changes,
     flatten_config,
     get_shared_settings,
@@ -42,6 +43,7 @@ from stagewise.protocol.status import (
     VerifiersAdded,
 )
 from stagewise.storage.settings import assign_revision, identify_settings
+from stagewise.training.schedule import compute_depth, compute_learning_rate
 from stagewise.transport.peers import extend_cluster
 
 
@@ -82,9 +84,21 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     else:
         reply = request_change(run_directory, request, Applied)
         step = reply.committed_step_count
+        if recorded:
+            changes += _describe_rate_change(apply_stored_settings(config, recorded), config, step)
         click.echo("\n".join([*changes, f"Revision {revision} applies from step {step}."]))
     update_run_files(run_directory, config)
     _add_verifiers(run_directory, config)
+
+
+def _describe_rate_change(old: RunConfig, new: RunConfig, step: int) -> list[str]:
+    old_rate, new_rate = (
+        compute_learning_rate(config.optimizer, step, compute_depth(config.training, step))
+        for config in (old, new)
+    )
+    if old_rate == new_rate:
+        return []
+    return [f"The learning rate of step {step} changes from {old_rate:.3g} to {new_rate:.3g}."]
 
 
 def _add_verifiers(run_directory: RunDirectory, config: RunConfig) -> None:

@@ -20,12 +20,13 @@ def check_relations(config: RunConfig) -> None:
     _check_model(config.model)
     _check_stage_size(config)
     _check_cluster(config.cluster)
-    if config.optimizer.warmup_steps > config.optimizer.decay_steps:
-        raise SettingError(
-            "optimizer.warmup_steps",
-            config.optimizer.warmup_steps,
-            f"use at most optimizer.decay_steps = {config.optimizer.decay_steps}.",
-        )
+    for key in ("warmup_steps", "decay_start_step"):
+        if (step := getattr(config.optimizer, key)) > config.optimizer.decay_steps:
+            raise SettingError(
+                f"optimizer.{key}",
+                step,
+                f"use at most optimizer.decay_steps = {config.optimizer.decay_steps}.",
+            )
     if config.data.validation_fraction == 1:
         raise SettingError(
             "data.validation_fraction", 1.0, "use a number less than 1, to leave training data."

@@ -23,6 +23,7 @@ from stagewise.model.errors import CheckpointError
 from stagewise.protocol.settings import (
     flatten_config,
     flatten_sections,
+    get_history_suffix,
     group_sections,
     migrate_keys,
     migrate_settings,
@@ -139,6 +140,9 @@ def read_settings(path: Path) -> Settings:
             f"{RUN_FILE_FORMAT_VERSION}. Install the release that wrote it."
         )
     migrate_keys(settings)
+    match settings:  # Another release's hashes are not comparable, so the revision alone decides.
+        case {"training": {"settings_history": list(history)}}:
+            history[:] = [item for item in history if str(item).endswith(get_history_suffix())]
     return _resolve_paths(settings, path.parent)
 
 

@@ -4,6 +4,7 @@ Every key of the run file is shared, unless `NODE_KEY_PREFIXES` names it. A node
 settings from the ledger, so its own run file cannot make it differ from the other nodes.
 """
 
+import functools
 from collections.abc import Mapping, MutableMapping
 from typing import Any
 
@@ -25,6 +26,8 @@ STORED_RUN_DEFAULTS: SettingValues = {
     "training.max_steps_in_flight": 1,
     "optimizer.name": "adamw",
     "optimizer.gradient_fraction": 0.0,
+    "optimizer.decay_start_step": 0,
+    "optimizer.decay_shape": "cosine",
     "compression.weights": "int1",
 }
 """The value of each key for a stored run that omits it. A key needs an entry if its default would
@@ -96,6 +99,12 @@ def hash_settings(values: SettingValues) -> str:
 def hash_config(config: RunConfig) -> str:
     """Return the hash by which a commit names the shared settings of `config`."""
     return hash_settings(get_shared_settings(config))
+
+
+@functools.cache
+def get_history_suffix() -> str:
+    """Return the end of this release's items of `HISTORY_KEY`, whose hashes depend on its keys."""
+    return "-" + hash_settings(dict.fromkeys(get_shared_settings(RunConfig())))[:4]
 
 
 def describe_changes(old: SettingValues, new: SettingValues) -> list[str]:

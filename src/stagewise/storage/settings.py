@@ -15,6 +15,7 @@ from stagewise.protocol.settings import (
     apply_stored_settings,
     describe_changes,
     flatten_sections,
+    get_history_suffix,
     get_shared_settings,
     hash_config,
     migrate_settings,
@@ -34,7 +35,8 @@ def select_latest_config(recorded: SettingValues, file_config: RunConfig) -> Run
 
 def identify_settings(values: SettingValues) -> str:
     """Return an item of `training.settings_history`, whichever release stored `values`."""
-    return f"{values[REVISION_KEY]}:{hash_config(apply_stored_settings(RunConfig(), values))}"
+    settings_hash = hash_config(apply_stored_settings(RunConfig(), values))
+    return f"{values[REVISION_KEY]}:{settings_hash}{get_history_suffix()}"
 
 
 def is_based_on(file_config: RunConfig, recorded: SettingValues) -> bool:

@@ -1,12 +1,19 @@
 """The schedules of the learning rate and of the number of steps in flight."""
 
 import math
+from collections.abc import Callable
 
 from stagewise.config import OptimizerConfig, TrainingConfig
 
+DECAY_SHAPES: dict[str, Callable[[float], float]] = {
+    "cosine": lambda progress: (1 + math.cos(math.pi * progress)) / 2,
+    "linear": lambda progress: 1 - progress,
+    "sqrt": lambda progress: 1 - math.sqrt(progress),
+}
+
 
 def compute_learning_rate(config: OptimizerConfig, step: int, depth: int = 1) -> float:
-    """Return the learning rate of the zero-based `step`: linear warm-up, then cosine decay.
+    """Return the learning rate of the zero-based `step`: linear warm-up, a plateau, and a decay.
 
     Stale gradients make the weights oscillate, so the rate falls with `depth`: the steps in flight.
     """
@@ -15,10 +22,10 @@ def compute_learning_rate(config: OptimizerConfig, step: int, depth: int = 1) ->
         step %= config.restart_steps
     if step < config.warmup_steps:
         return peak_rate * (step + 1) / config.warmup_steps
-    decay_length = max(config.decay_steps - config.warmup_steps, 1)
-    progress = min((step - config.warmup_steps) / decay_length, 1.0)
+    decay_start = max(config.warmup_steps, config.decay_start_step)
+    progress = min(max(step - decay_start, 0) / max(config.decay_steps - decay_start, 1), 1.0)
     final = config.final_learning_rate_fraction
-    return peak_rate * (final + (1 - final) * (1 + math.cos(math.pi * progress)) / 2)
+    return peak_rate * (final + (1 - final) * DECAY_SHAPES[config.decay_shape](progress))
 
 
 def compute_depth(config: TrainingConfig, step: int) -> int:
