@@ -65,13 +65,17 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):
-    """The optimizer, with linear warm-up, cosine decay and global gradient clipping."""
+    """The optimizer, with a learning-rate schedule and global gradient clipping."""
 
     name: Literal["adamw", "muon"] = "muon"
     """`muon` applies Muon to the matrices of the layers, and AdamW to the other parameters."""
     learning_rate: PositiveFloat = 5e-3
     """The peak rate. Each step divides its rate by the square root of the steps in flight."""
     warmup_steps: NonNegativeInt = 20
+    decay_start_step: NonNegativeInt = 0
+    """The rate stays at its peak from the end of the warm-up until this step."""
+    decay_shape: Literal["cosine", "linear", "sqrt"] = "cosine"
+    """`sqrt` falls with 1 minus the square root of the elapsed fraction of the decay."""
     decay_steps: PositiveInt = 1000
     """The step at which the learning rate reaches its final value."""
     final_learning_rate_fraction: Fraction = 0.02
@@ -114,12 +118,9 @@ class DataConfig(Section, frozen=True, kw_only=True):
     validation_fraction: Fraction = 0.02
     revision: NonNegativeInt = 0
     """Increase it to change the data of a run that has started. Any other change is refused."""
-    reader_version: Literal[1, 2] = 2
-    """1 keeps the samples of a run that began before release 0.5.0: a directory of text holds out
-    its last files, and rows keep their carriage returns."""
     split_length: NonNegativeInt = 0
-    """The tokens in each held-out range of text, or 0 for one sample. `init --from-run` sets it to
-    keep the held-out part under another `model.sequence_length`."""
+    """The minimum length of the segments into which long documents are cut, or 0 for one sample.
+    `init --from-run` sets it to keep the held-out part under another `model.sequence_length`."""
 
 
 class SchedulingConfig(Section, frozen=True, kw_only=True):

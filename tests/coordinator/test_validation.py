@@ -24,9 +24,9 @@ OVERRIDES = [
 
 def create_reports(first_stage_scheduled):
     return [
-        ReduceReport([], {}, 0.0, 0.0, [], {8: 0.0, 9: 0.0}, first_stage_scheduled),
-        ReduceReport([], {}, 0.0, 0.0, [], {8: 0.0, 9: 0.0, 10: 0.0}, [8, 9, 10]),
-        ReduceReport([], {}, 0.0, 0.0, [], {8: 2.0, 9: 3.0, 10: 0.1}, [8, 9, 10]),
+        ReduceReport([], [], {}, 0.0, 0.0, [], {8: 0.0, 9: 0.0}, first_stage_scheduled),
+        ReduceReport([], [], {}, 0.0, 0.0, [], {8: 0.0, 9: 0.0, 10: 0.0}, [8, 9, 10]),
+        ReduceReport([], [], {}, 0.0, 0.0, [], {8: 2.0, 9: 3.0, 10: 0.1}, [8, 9, 10]),
     ]
 
 

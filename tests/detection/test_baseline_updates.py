@@ -95,7 +95,7 @@ def test_last_stage_cannot_scale_both_sides_of_the_checksum(monkeypatch, factor)
     with create_harness(*SMALL_STAGES) as harness:
         run_until_baseline_is_outdated(harness, monkeypatch, 2, is_forward=False)
         monkeypatch.setattr(baseline_probe, "widen_spreads", widen := Mock(wraps=widen_spreads))
-        for name in ("run_backward", "_sum_weight_gradients"):
+        for name in ("run_backward", "compute_weight_gradient"):
             monkeypatch.setattr(StageExecutor, name, scale_result(getattr(StageExecutor, name)))
         harness.run_steps(6, max_refusal_count=5)
         assert (harness.totals.step_count, widen.call_count) == (5, 0)

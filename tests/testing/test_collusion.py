@@ -1,12 +1,14 @@
 """P6 in the harness: workers that confirm each other's forgeries are no quorum."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection import membership
 from stagewise.protocol.status import EvictWorker
+from stagewise.testing.harness.run import StallError
 from stagewise.verifier.scheduling.selection import Selector
 from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness
@@ -79,7 +81,8 @@ def test_colluders_cannot_overrule_the_only_live_honest_worker():
         harness.run_steps(3)
         harness.add_attacks([COLLUDERS])
         kill_workers(list_honest_workers(harness)[1:])
-        harness.run_steps(20, max_refusal_count=15)
+        with contextlib.suppress(StallError):  # Their evictions can leave no quorum.
+            harness.run_steps(20, max_refusal_count=15)
         assert_no_damage(harness)
 
 

@@ -170,7 +170,14 @@ def test_p4_worker_that_delays_its_probes_is_evicted_in_time(monkeypatch):
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.parametrize("max_share_size", [64, pytest.param(1, id="declared_share_limit")])
+DECLARED_SHARE_LIMIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it alters no result of a share of one"
+)
+
+
+@pytest.mark.parametrize(
+    "max_share_size", [64, pytest.param(1, marks=DECLARED_SHARE_LIMIT, id="declared_share_limit")]
+)
 def test_p4_late_worker_that_zeroes_half_of_a_share_is_evicted(monkeypatch, max_share_size):
     def declare_limit(link, attempt_number):
         if link.known_strike_count:
@@ -247,7 +254,6 @@ def test_p4_attacker_with_one_peer_is_evicted():
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most of its probes are right")
 def test_p4_attacker_that_alters_few_samples_is_evicted():
     attack = "token_scale,factor=3,probability=0.1,stage=0,reviewer=honest"
     assert_evicted_without_damage(
@@ -296,7 +302,6 @@ def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent(reviewer):
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each crash loses the open verdicts")
 def test_p4_attacker_is_evicted_although_crashes_refuse_most_attempts():
     with create_harness(*TWO_STAGES, "local.workers_per_stage=4") as harness:
         harness.run_steps(2)

@@ -3,10 +3,8 @@
 import pytest
 
 from stagewise.adversaries.specification import parse_attack_spec
-from stagewise.protocol.base import RequestError
 from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.transport.link import LinkProfile
-from stagewise.worker.health import DeviceHealth
 from tests.testing.harness_runs import create_harness
 from tests.testing.test_omitted_probes import restart_verifiers
 from tests.testing.test_probation import TWO_STAGES
@@ -15,7 +13,7 @@ from tests.testing.test_probation import TWO_STAGES
 class Decliner:
     """Its engine replies with empty payloads, as for any result that is not finite."""
 
-    reviewer, checks_results = "honest", True
+    checks_results = True
 
     def __init__(self, seed):
         pass
@@ -25,19 +23,18 @@ class Decliner:
 
 
 class UploadDecliner:
-    reviewer = "honest"
+    checks_results = True
 
     def __init__(self, seed):
         pass
 
     def corrupt_weight_gradient(self, gradients, context):
-        raise RequestError("non_finite", "the weight gradient is not finite")
+        return {name: item * float("nan") for name, item in gradients.items()}
 
 
 @pytest.fixture
-def harness(monkeypatch):
+def harness():
     """The first worker of the last stage gets all admitted work."""
-    monkeypatch.setattr(DeviceHealth, "test_device", lambda health: None)
     overrides = ("scheduling.participation=0.1", "training.max_steps_in_flight=1")
     with create_harness(*TWO_STAGES, *overrides) as harness:
         for slot, worker in enumerate(harness.cluster.list_workers(1)):
@@ -48,7 +45,7 @@ def harness(monkeypatch):
 
 def start_declining(workers, class_name="Decliner"):
     for worker in workers:
-        worker.alter_results(parse_attack_spec(f"{__name__}:{class_name}"))
+        worker.start_attack(parse_attack_spec(f"{__name__}:{class_name}"), {})
 
 
 def test_p9_sole_contributor_that_declines_its_tasks_refuses_one_attempt(harness):
@@ -64,7 +61,6 @@ def test_sole_contributors_that_decline_in_turn_establish_a_divergence(harness):
     assert any(DIVERGENCE_PREFIX in cause for cause in harness.totals.refusal_causes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="declined uploads need no quorum")
 def test_p6_sole_contributor_that_declines_its_upload_establishes_no_divergence(harness):
     start_declining(harness.cluster.list_workers(1)[:1], "UploadDecliner")
     assert sum(not harness.run_attempt() for _ in range(10)) == 1
@@ -88,7 +84,7 @@ def test_p6_divergence_is_reported_again_after_a_restart(harness, class_name):
     ids=["declines", "withholds"],
 )
 def test_p6_peers_with_failures_replace_a_sole_contributor_after_a_restart(harness, attack):
-    """The restart loses the shadow sources, and the peers must pass shadow shares."""
+    """The peers must pass their probes first."""
     attacker, *peers = harness.cluster.list_workers(1)
     for peer in peers:
         peer.alter_results(parse_attack_spec("withhold,target=loss,reviewer=withhold"))

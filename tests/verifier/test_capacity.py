@@ -82,7 +82,9 @@ def test_few_fibre_links_do_not_make_every_other_delta_late():
     assert shares[14] < shares[0] * 0.75
 
 
-@pytest.mark.parametrize(("uplink", "codec"), [(3e5, "int0.5"), (4e5, "int1"), (8e5, "int2")])
+@pytest.mark.parametrize(
+    ("uplink", "codec"), [(2.5e5, "int0.5"), (3e5, "int0.75"), (4e5, "int1"), (8e5, "int2")]
+)
 def test_all_stages_get_the_same_upload_time(uplink, codec):
     links = dict(enumerate([create_link(uplink)] * 16))
     model = create_model(links)
@@ -91,9 +93,9 @@ def test_all_stages_get_the_same_upload_time(uplink, codec):
     assert model.choose_gradient_codec(links[0], is_early=False) == codec
 
 
-def test_overestimated_uplink_gets_at_most_two_bits():
+def test_overestimated_uplink_gets_at_most_three_bits():
     links = create_links(uplink=125e6)
-    assert create_model(links).choose_gradient_codec(links[15], is_early=False) == "int2"
+    assert create_model(links).choose_gradient_codec(links[15], is_early=False) == "int3"
 
 
 def test_slow_replies_shrink_a_share_unless_most_workers_are_as_slow():

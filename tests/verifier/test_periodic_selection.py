@@ -18,7 +18,7 @@ from tests.verifier.test_pool import UPLINK_BYTES_PER_SECOND, OpenPool
 TOO_SLOW = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="no step waits for that worker"
 )
-UPLINK_RATIOS = [20, 60, pytest.param(100, marks=TOO_SLOW, id="slowest_uplink")]
+UPLINK_RATIOS = [20, 60, 100, pytest.param(1000, marks=TOO_SLOW, id="slowest_uplink")]
 
 
 @pytest.mark.parametrize("has_passed", [True, False])

@@ -2,7 +2,7 @@
 
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.protocol.worker import Backward, Forward, Upload
-from stagewise.verifier.scheduling.pool import FAIRNESS_PERIOD_ATTEMPTS
+from stagewise.verifier.scheduling.selection import FAIRNESS_PERIOD_ATTEMPTS
 from tests.verifier.test_scheduling import create_harness, delay_replies
 
 

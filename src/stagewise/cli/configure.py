@@ -9,7 +9,6 @@ from stagewise.cli.formatting import print_pending_changes
 from stagewise.cli.options import override_option, pass_run_directory
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
-from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import call_leader, request_change
 from stagewise.deployment.errors import DeploymentError
@@ -29,6 +28,7 @@ from stagewise.protocol.settings import (
     NODE_KEY_PREFIXES,
     REVISION_KEY,
     SettingValues,
+    apply_stored_settings,
     describe_changes,
     flatten_config,
     get_shared_settings,
@@ -43,6 +43,7 @@ from stagewise.protocol.status import (
     VerifiersAdded,
 )
 from stagewise.storage.settings import assign_revision, identify_settings
+from stagewise.training.schedule import compute_depth, compute_learning_rate
 from stagewise.transport.peers import extend_cluster
 
 
@@ -83,9 +84,21 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     else:
         reply = request_change(run_directory, request, Applied)
         step = reply.committed_step_count
+        if recorded:
+            changes += _describe_rate_change(apply_stored_settings(config, recorded), config, step)
         click.echo("\n".join([*changes, f"Revision {revision} applies from step {step}."]))
     update_run_files(run_directory, config)
     _add_verifiers(run_directory, config)
+
+
+def _describe_rate_change(old: RunConfig, new: RunConfig, step: int) -> list[str]:
+    old_rate, new_rate = (
+        compute_learning_rate(config.optimizer, step, compute_depth(config.training, step))
+        for config in (old, new)
+    )
+    if old_rate == new_rate:
+        return []
+    return [f"The learning rate of step {step} changes from {old_rate:.3g} to {new_rate:.3g}."]
 
 
 def _add_verifiers(run_directory: RunDirectory, config: RunConfig) -> None:
@@ -111,11 +124,11 @@ def _check_file_edits(run_directory: RunDirectory, config: RunConfig) -> None:
         cluster = extend_cluster(previous.cluster, config.cluster.verifiers)
         _check_node_settings(replace(previous, cluster=cluster, model=config.model), config)
     elif run_directory.has_ledger():
-        from stagewise.data.sampler import Sampler
+        from stagewise.deployment.run_data import open_sampler
 
         recorded = read_longest_ledger(run_directory)[1].data
         with contextlib.suppress(CheckpointError, DataError):  # The files may be elsewhere.
-            version = Sampler(resolve_checkpoint(run_directory, config)).version
+            version = open_sampler(run_directory, config).version
             if recorded and not version.is_same_data(recorded):
                 raise DeploymentError(
                     f"[data] in {run_directory.run_file} differs from the run's data. It applies "

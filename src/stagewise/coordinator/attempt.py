@@ -299,7 +299,7 @@ class Attempt:
         self, reports: Iterable[FlowReport | ReduceReport | Aborted]
     ) -> None:
         decisions = (decision for report in reports for decision in report.eviction_decisions)
-        await self._strikes.record_evictions(decisions)
+        await self._strikes.record_between_commits(decisions)
 
     def _check_admitted_count(self, seal: AttemptSeal) -> None:
         planned_count = len(self._sample_ids)

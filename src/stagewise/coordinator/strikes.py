@@ -48,13 +48,19 @@ class StrikeRecorder:
                     await self._ledger.append(Strikes(records))
 
     async def record_evictions(self, decisions: Iterable[EvictionDecision]) -> None:
-        """Append those of `decisions` that the ledger does not have."""
+        """Append those of `decisions` that the ledger does not have, at once."""
         if not (by_worker := {decision.worker_id: decision for decision in decisions}):
             return
-        async with self.commit_lock, self.eviction_lock:
+        async with self.eviction_lock:
             evicted = self._ledger.state.evictions
             if missing := [item for key, item in by_worker.items() if key not in evicted]:
                 await self._ledger.append(create_eviction(missing, self._host.get_unix_time()))
+
+    async def record_between_commits(self, decisions: Iterable[EvictionDecision]) -> None:
+        """Like `record_evictions`, but after the commit of an attempt that needs no more rounds."""
+        if decisions := list(decisions):
+            async with self.commit_lock:
+                await self.record_evictions(decisions)
 
     async def record_due_evictions(self) -> None:
         """Evict the workers whose last strike came when no attempt could report it."""
@@ -64,7 +70,7 @@ class StrikeRecorder:
             for worker_id, record in state.worker_records.items()
             if worker_id not in state.evictions
         ]
-        await self.record_evictions(filter(None, decisions))
+        await self.record_between_commits(filter(None, decisions))
 
 
 def has_later_strike(first: bytes, second: bytes) -> bool:

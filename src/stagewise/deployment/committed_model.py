@@ -17,13 +17,16 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 import torch
 from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.data.checks import find_run_tokenizer, match_data_tokenizer
 from stagewise.data.errors import DataError
+from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
+from stagewise.data.text_sources import read_text_token_files
 from stagewise.data.tokenizer import Tokenizer
 from stagewise.deployment.checkpoint_metadata import (
     METADATA_DIRECTORY_NAME,
@@ -32,6 +35,7 @@ from stagewise.deployment.checkpoint_metadata import (
 )
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.export_tokenizer import add_end_tokens, create_tokenizer_files
+from stagewise.deployment.lineage import read_lineage
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.weight_sources import (
@@ -58,22 +62,37 @@ logger = logging.getLogger(__name__)
 class CommittedModel:
     """The master weights after `step` committed steps."""
 
-    def __init__(self, config: RunConfig, weights: StagedWeights, state: LedgerState) -> None:
+    def __init__(
+        self,
+        run_directory: RunDirectory,
+        config: RunConfig,
+        weights: StagedWeights,
+        state: LedgerState,
+    ) -> None:
         checkpoint = config.model.checkpoint or weights.model.checkpoint
         model = msgspec.structs.replace(weights.model, checkpoint=checkpoint)
         self.config = msgspec.structs.replace(config, model=model)
         self.step = weights.stages[0].version
         self._weights = weights
-        self._data = state.data
+        self._run_directory, self._state, self._data = run_directory, state, state.data
+        self._text_token_files = read_text_token_files(run_directory.path, config)
         sample_count = state.cursors.get(self.step, state).next_sample_id
         # After a rollback, only the last of the periods that start together has samples.
         last_periods = {item.first_sample_id: item for item in state.data_periods}
         periods = [item for start, item in last_periods.items() if start < sample_count]
-        self._end_token_ids = [key for item in periods for key in item.end_token_ids]
+        self._end_token_ids = [key for item in periods for key in item.version.end_token_ids]
 
     @functools.cached_property
     def sampler(self) -> Sampler:
-        return Sampler(self.config)
+        lineage = read_lineage(self._run_directory, self._run_directory.read_config())
+        sampler = Sampler(self.config, self._text_token_files, lineage.mixtures)
+        if self._data and not sampler.version.is_same_data(self._data):
+            raise DataError(
+                "the data on this machine differs from that of the run, so its held-out part may "
+                f"be training data. Copy the files and [data] of revision {self._data.revision}."
+            )
+        sampler.follow_periods(self._state.plan_data_periods(sampler.version))
+        return sampler
 
     def load_stage_weights(self, stage_index: int) -> Tensor:
         """Returns the stage's flat float32 weights, checked against the hash in the ledger."""
@@ -85,20 +104,22 @@ class CommittedModel:
             )
         return weights
 
-    @torch.no_grad()
+    def read_corpus_samples(self, path: str, max_count: int) -> np.ndarray:
+        """Returns samples of another corpus. Text gets the run's tokenizer."""
+        find_tokenizer = functools.partial(find_run_tokenizer, self.config, self._text_token_files)
+        return read_evaluation_samples(path, max_count, self.config, self._data, find_tokenizer)
+
     def compute_validation_loss(
         self, sample_count: int = DEFAULT_SAMPLE_COUNT, device: str = "cpu"
     ) -> float:
         """Returns the mean token loss of the first `sample_count` held-out samples, in nats."""
-        sampler = self.sampler
-        if self._data and not sampler.version.is_same_data(self._data):
-            raise DataError(
-                "the data on this machine differs from that of the run, so its held-out part may "
-                f"be training data. Copy the files and [data] of revision {self._data.revision}."
-            )
-        samples = torch.from_numpy(sampler.get_validation_samples(sample_count))
+        return self.compute_loss(self.sampler.get_validation_samples(sample_count), device)
+
+    @torch.no_grad()
+    def compute_loss(self, tokens: np.ndarray, device: str = "cpu") -> float:
+        """Returns the mean token loss of the rows of `tokens`, in nats."""
         # A small held-out split repeats its samples. Each is computed once and weighted.
-        samples, counts = samples.unique(dim=0, return_counts=True)
+        samples, counts = torch.from_numpy(tokens).unique(dim=0, return_counts=True)
         batches = samples.split(max(1, VALIDATION_BATCH_TOKENS // samples.shape[1]))
         outputs = [batch[:, :-1] for batch in batches]
         for stage_index in range(self.config.model.stage_count):
@@ -108,7 +129,7 @@ class CommittedModel:
                 inputs, labels = outputs[index].to(device), batch[:, 1:].to(device)
                 outputs[index] = run_stage(layout, parameters, inputs, labels).cpu()
             del parameters  # Frees this stage before the next one is loaded.
-        loss = (torch.cat(outputs).mean(1) * counts).sum().item() / sample_count
+        loss = (torch.cat(outputs).mean(1) * counts).sum().item() / len(tokens)
         if not math.isfinite(loss):
             raise DeploymentError(
                 f"the validation loss after {self.step:,} steps is {loss}: the training has "
@@ -157,7 +178,7 @@ class CommittedModel:
 
     def _find_tokenizer(self) -> Tokenizer | None:
         try:
-            if tokenizer := find_run_tokenizer(self.config):
+            if tokenizer := find_run_tokenizer(self.config, self._text_token_files):
                 return tokenizer
             cause = "the token files do not name one"
         except (CheckpointError, DataError) as error:
@@ -201,7 +222,7 @@ def open_committed_model(
         # The verifiers' metadata takes precedence over the run directory's.
         for directory in (run_directory, RunDirectory(Path(staging))):
             config = resolve_checkpoint(directory, config)
-        yield CommittedModel(config, weights, state)
+        yield CommittedModel(run_directory, config, weights, state)
 
 
 def _fetch_weights(

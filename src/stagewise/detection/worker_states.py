@@ -28,16 +28,16 @@ BACKOFF_FACTOR = 8
 
 
 class State(enum.Enum):
-    """The value is the name in `stagewise status`."""
+    """What a worker may do."""
 
-    ACTIVE = "active"
-    PROBATION = "probation"
+    ACTIVE = enum.auto()
+    PROBATION = enum.auto()
     """Like `ACTIVE`, but tested in every attempt, by an admitted share or a probe."""
-    BACKOFF = "backoff"
+    BACKOFF = enum.auto()
     """Gets admitted work only if its stage needs it."""
-    UNVERIFIED = "unverified"
+    UNVERIFIED = enum.auto()
     """Gets a probe in every attempt, and admitted work only if no peer can do it."""
-    EVICTED = "evicted"
+    EVICTED = enum.auto()
 
 
 class Origin(NamedTuple):
@@ -75,7 +75,7 @@ def get_state(record: WorkerRecord, attempt_number: int) -> State:
         return State.EVICTED
     if not record.is_verified:
         return State.UNVERIFIED
-    if record.strike_attempts and attempt_number < record.strike_attempts[-1] + PROBATION_ATTEMPTS:
+    if has_recent_strike(record, attempt_number):
         return State.PROBATION
     return State.BACKOFF if attempt_number < record.backoff_end else State.ACTIVE
 
@@ -100,6 +100,10 @@ def can_give_strike(record: WorkerRecord, origin: Origin) -> bool:
     return origin.strike_count == len(attempts) and not (
         attempts and origin.attempt.number < attempts[-1] + MIN_STRIKE_INTERVAL_ATTEMPTS
     )
+
+
+def has_recent_strike(record: WorkerRecord, attempt_number: int) -> bool:
+    return any(attempt_number < item + PROBATION_ATTEMPTS for item in record.strike_attempts)
 
 
 def count_strikes(record: WorkerRecord, attempt_number: int) -> int:

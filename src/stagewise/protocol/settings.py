@@ -4,7 +4,8 @@ Every key of the run file is shared, unless `NODE_KEY_PREFIXES` names it. A node
 settings from the ledger, so its own run file cannot make it differ from the other nodes.
 """
 
-from collections.abc import Mapping
+import functools
+from collections.abc import Mapping, MutableMapping
 from typing import Any
 
 import msgspec
@@ -25,11 +26,36 @@ STORED_RUN_DEFAULTS: SettingValues = {
     "training.max_steps_in_flight": 1,
     "optimizer.name": "adamw",
     "optimizer.gradient_fraction": 0.0,
+    "optimizer.decay_start_step": 0,
+    "optimizer.decay_shape": "cosine",
     "compression.weights": "int1",
 }
 """The value of each key for a stored run that omits it. A key needs an entry if its default would
 change the behavior of a run that an earlier release stored."""
+REPLACED_KEYS: dict[str, str | None] = {
+    "local.bfloat16_worker_fraction": "alternate_kernel_fraction",
+    "data.reader_version": None,
+}
+"""For each key of an earlier release, its current name in the section, or None if it has none."""
 SETTINGS_HASH_BYTES = 8
+
+
+def migrate_keys(sections: Mapping[str, Any]) -> None:
+    """Apply `REPLACED_KEYS` in place. A table that has both names of a key stays invalid."""
+    for key, name in REPLACED_KEYS.items():
+        section_name, _, old_name = key.partition(".")
+        table = sections.get(section_name)
+        if isinstance(table, MutableMapping) and old_name in table:
+            if name is None:
+                del table[old_name]
+            elif name not in table:
+                table[name] = table.pop(old_name)
+
+
+def migrate_settings(stored: SettingValues) -> SettingValues:
+    """Return the settings that any release has stored, as this release would store them."""
+    migrate_keys(sections := group_sections(stored))
+    return STORED_RUN_DEFAULTS | flatten_sections(sections)
 
 
 def flatten_sections(sections: Mapping[str, Mapping[str, Any]]) -> SettingValues:
@@ -61,7 +87,7 @@ def get_shared_settings(config: RunConfig) -> SettingValues:
 
 def apply_stored_settings(config: RunConfig, stored: SettingValues) -> RunConfig:
     """Return `config` with the values of `stored`, which an earlier release may have written."""
-    stored = STORED_RUN_DEFAULTS | stored
+    stored = migrate_settings(stored)
     values = {key: stored.get(key, value) for key, value in flatten_config(config).items()}
     return msgspec.convert(group_sections(values), RunConfig)
 
@@ -73,6 +99,12 @@ def hash_settings(values: SettingValues) -> str:
 def hash_config(config: RunConfig) -> str:
     """Return the hash by which a commit names the shared settings of `config`."""
     return hash_settings(get_shared_settings(config))
+
+
+@functools.cache
+def get_history_suffix() -> str:
+    """Return the end of this release's items of `HISTORY_KEY`, whose hashes depend on its keys."""
+    return "-" + hash_settings(dict.fromkeys(get_shared_settings(RunConfig())))[:4]
 
 
 def describe_changes(old: SettingValues, new: SettingValues) -> list[str]:

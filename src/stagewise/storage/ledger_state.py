@@ -10,12 +10,12 @@ from itertools import chain, filterfalse
 import msgspec
 
 from stagewise.config import RunConfig
+from stagewise.data.history import extend_periods, rewind_periods
+from stagewise.protocol.data_records import DataPeriod, DataVersion
 from stagewise.protocol.records import (
     Assignment,
     BlobId,
     Commit,
-    DataPeriod,
-    DataVersion,
     Enrolment,
     Epoch,
     Eviction,
@@ -51,6 +51,8 @@ from stagewise.storage.ledger_contents import EvictedWorker, LedgerContents, Sto
 from stagewise.storage.record_rules import validate_record
 
 RECENT_STEP_COUNT = 200
+CURSOR_STEP_COUNT = 32
+"""The recent steps that each checkpoint keeps, for the status after a long rollback."""
 MAX_VALIDATION_COUNT = 512
 SCHEDULING_RECORDS = (
     Epoch,
@@ -163,25 +165,16 @@ class LedgerState(LedgerContents):
         self.storage = record.storage or self.storage
         if self.needs_unused_epoch:
             self.history_id, self.needs_unused_epoch = record.epoch, False
-        if record.data:
-            self._adopt_data(record.data)
+        if record.data and record.data.supersedes(self.data):
+            self.data_periods = self.plan_data_periods(record.data)
+            self.data = record.data.add_history(self.data) if self.data else record.data
 
-    def is_new_data(self, data: DataVersion) -> bool:
-        """Return whether an `Epoch` with `data` changes the revision, or completes its record."""
-        if self.data is None or data.revision > self.data.revision:
-            return True
-        return not self.data_periods and data.is_same_data(self.data)
-
-    def _adopt_data(self, data: DataVersion) -> None:
-        if not self.is_new_data(data):
-            return
-        previous = self.data or data
-        self.data = data.add_history(self.data) if self.data else data
-        if data.sources:
-            first_id = self.next_sample_id if data.revision > previous.revision else 0
-            self.data_periods.append(
-                DataPeriod(first_id, data.sources, data.end_token_ids, data.validation_fraction)
-            )
+    def plan_data_periods(self, data: DataVersion) -> list[DataPeriod]:
+        """Return what `data_periods` is after an `Epoch` with `data`."""
+        if not data.supersedes(self.data):
+            return self.data_periods
+        position = self.committed_step_count, self.next_sample_id
+        return extend_periods(self.data_periods, data, *position, self.model.sequence_length)
 
     def _apply_initialization(self, record: Initialization) -> None:
         self.initial_stages = [
@@ -257,6 +250,17 @@ class LedgerState(LedgerContents):
         audit_counts = [sum(stage.audited_counts) for stage in record.stages]
         _add_counts(self.stage_audit_counts, range(len(stages)), audit_counts)
         self._consume_samples(record)
+        self.recent_steps.append(
+            StepSummary(
+                step,
+                record.loss,
+                record.admitted_count,
+                record.unix_time,
+                record.phase_seconds,
+                is_resumed=0 < step == self.resumed_step,
+            )
+        )
+        del self.recent_steps[:-RECENT_STEP_COUNT]
         if version % self.storage.checkpoint_interval_steps == 0:
             self.checkpoints[version] = stages
             self.cursors[version] = Cursor(
@@ -265,17 +269,13 @@ class LedgerState(LedgerContents):
                 dict(self.committed_step_counts),
                 dict(self.accepted_microbatch_counts),
                 dict(self.audited_microbatch_counts),
+                dict(self.stage_audit_counts),
+                self.recent_steps[-CURSOR_STEP_COUNT:],
             )
         self.routes[step] = record.routes
         if not self.settings:  # The release that recorded no settings deleted the oldest.
             _remove_oldest_items(self.checkpoints, self.storage.checkpoint_count)
         self._apply_retention()
-        self.recent_steps.append(
-            StepSummary(
-                step, record.loss, record.admitted_count, record.unix_time, record.phase_seconds
-            )
-        )
-        del self.recent_steps[:-RECENT_STEP_COUNT]
         if record.validation is not None:
             if len(self.validations) >= MAX_VALIDATION_COUNT:
                 del self.validations[1::2]
@@ -287,18 +287,20 @@ class LedgerState(LedgerContents):
         self.stages = [*self.get_retained_stages().get(version, [None] * len(self.stages))]
         cursor = self.cursors[version] if version else Cursor()
         self.next_sample_id, self.retry_counts = cursor.next_sample_id, dict(cursor.retry_counts)
-        self.data_periods = [
-            msgspec.structs.replace(
-                item, first_sample_id=min(item.first_sample_id, self.next_sample_id)
-            )
-            for item in self.data_periods
-        ]
+        self.data_periods = rewind_periods(self.data_periods, version, self.next_sample_id)
         self.accepted_microbatch_counts = dict(cursor.accepted_microbatch_counts)
         self.audited_microbatch_counts = dict(cursor.audited_microbatch_counts)
         self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts
         self._keep_checkpoints([item for item in self.checkpoints if item <= version])
         self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}
-        self.recent_steps = [item for item in self.recent_steps if item.step < version]
+        surviving_steps = [item for item in self.recent_steps if item.step < version]
+        self.recent_steps = max(surviving_steps, list(cursor.recent_steps), key=len)
+        discarded = Counter(self.stage_audit_counts) - Counter(cursor.stage_audit_counts)
+        _add_counts(self.discarded_audit_counts, discarded, discarded.values())
+        self.stage_audit_counts = dict(cursor.stage_audit_counts)
+        self.discarded_step_evictions |= {
+            worker_id for worker_id, item in self.evictions.items() if item.step > version
+        }
         self.validations = [item for item in self.validations if item.step_count <= version]
         self.holders = [placement.holders for placement in self.placements]
         self.stale_detectors = list(self.detectors)

@@ -81,6 +81,7 @@ class Stage:
 
     async def reduce_gradients(self, request: Reduce) -> ReduceReport:
         """Run one round: collect, audit and sum the uploads of the admitted microbatches."""
+        await self.workers.probes.wait_for_late_probes(self._compute_audit_timeout())
         return await self._get_open_attempt(request.attempt).run_round(request.admitted)
 
     async def finish_audits(self, request: FinishAudits) -> AuditReport:

@@ -1,25 +1,24 @@
 """The workers of one stage over time: connections, weights, and what each volunteer is told."""
 
 import asyncio
-import functools
 from collections.abc import Callable, Container, Mapping
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.status import WorkerState
 from stagewise.protocol.trusted import WorkerReport
 from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready, ShareLimit
 from stagewise.training.state import StageState
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.verifier.audits.probes import Probes
+from stagewise.verifier.maintenance import MAX_LINK_SAMPLE_SIZE, WorkerMaintenance
 from stagewise.verifier.scheduling.deadlines import Deadlines
 from stagewise.verifier.scheduling.link import WorkerLink
-from stagewise.verifier.scheduling.maintenance import MAX_LINK_SAMPLE_SIZE, WorkerMaintenance
 from stagewise.verifier.scheduling.pool import NO_WORKER_CAUSE, WorkerPool
 from stagewise.verifier.scheduling.replica_feed import Replica, ReplicaFeed
+from stagewise.verifier.scheduling.worker_status import describe_worker
 
 # Workers take two seconds of silence as a sign that their verifier may have been replaced.
 PROGRESS_SECONDS = 0.7
@@ -52,7 +51,9 @@ class StageWorkers:
             config.training.max_steps_in_flight,
             lambda: detector.attempt_number,
         )
-        self.maintenance = WorkerMaintenance(self.pool, self.feed, codecs.hand_off_size)
+        self.maintenance = WorkerMaintenance(
+            self.pool, self.feed, self.probes, codecs.hand_off_size
+        )
         self.run_activity = ""
         self._version = state.version
         self.accepted_counts: Mapping[int, int] = {}
@@ -72,9 +73,7 @@ class StageWorkers:
                 group.create_task(self.probes.run())
                 group.create_task(self._send_progress(has_leader))
                 while True:
-                    link = await self._new_links.get()
-                    is_paused = functools.partial(self.probes.needs_current_weights, link)
-                    group.create_task(self.maintenance.maintain_worker(link, is_paused))
+                    group.create_task(self.maintenance.maintain_worker(await self._new_links.get()))
         finally:
             for link in list(self.pool.links.values()):
                 link.connection.close("this verifier no longer runs the stage")
@@ -151,16 +150,18 @@ class StageWorkers:
         return None
 
     def report_workers(self) -> list[WorkerReport]:
-        detector = self.pool.detector
-        return [
-            WorkerReport(
-                worker_id,
-                self._get_state(link),
-                8 * link.timing.uplink,
-                detector.export_record(worker_id),
-            )
-            for worker_id, link in self.pool.links.items()
-        ]
+        return list(map(self._report_worker, self.pool.links.values()))
+
+    def _report_worker(self, link: WorkerLink) -> WorkerReport:
+        state, strike_count, idle_reason = describe_worker(link, self.pool, self.feed.replica_hash)
+        return WorkerReport(
+            link.worker_id,
+            state,
+            8 * link.timing.uplink,
+            self.pool.detector.export_record(link.worker_id),
+            strike_count,
+            idle_reason,
+        )
 
     def _select_workers(self, replica_hash: str) -> str | None:
         """Return the cause of a stall, if there are too few."""
@@ -173,16 +174,9 @@ class StageWorkers:
             return self.pool.quorum.describe_shortage(ready_count, "are live")
         return None
 
-    def _get_state(self, link: WorkerLink) -> WorkerState:
-        if link.is_silent:
-            return "offline"
-        if self.feed.replica_hash not in link.replica_hashes:
-            return "downloading"
-        return "active" if link.worker_id in self.pool.selection.links else "shadow"
-
     def _describe_activity(self, link: WorkerLink) -> str:
         """A worker is not told whether its tasks are admitted work."""
-        if self._get_state(link) == "downloading":
+        if self.feed.replica_hash not in link.replica_hashes:
             return "downloading the weights"
         return self.run_activity or "training"
 

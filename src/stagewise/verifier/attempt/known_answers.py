@@ -4,7 +4,6 @@ Audits confirm any loss on which all workers agree, and the upload checksum does
 """
 
 import asyncio
-from collections import Counter
 
 import torch
 
@@ -70,18 +69,13 @@ class KnownLosses:
     async def _ask_workers(self) -> None:
         """Ask until one is right. Only a quorum blames: the weights can falsify the expectation."""
         shares, detector = self._shares, self._tasks.pool.detector
-        share_sizes = Counter(work.link for work in shares.work_items.values())
-        # Of those without a recent strike, the worker with the smallest share has the most time.
-        contributors = sorted(
-            (link for link in share_sizes if link in shares.active),
-            key=lambda link: (
-                detector.get_state(link.worker_id) is State.ACTIVE,
-                share_sizes[link],
-            ),
-        )
+        used = dict.fromkeys(work.link for work in shares.work_items.values())
+        contributors = [link for link in used if link in shares.active]
+        self._tasks.host.random.shuffle(contributors)
+        contributors.sort(key=lambda link: detector.get_state(link.worker_id) is State.ACTIVE)
         live, self._wrong_ids = shares.pool.list_live_links(self._tasks.replica_hash), []
         for link in dict.fromkeys([*contributors, *live]):
-            if self._wrong_ids and link not in share_sizes:
+            if self._wrong_ids and link not in used:
                 return  # The others only replace silent contributors.
             if detector.is_evicted(link.worker_id) or not (
                 work := await self._request_losses(link)

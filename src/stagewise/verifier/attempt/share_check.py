@@ -21,11 +21,13 @@ class Verdict(enum.Enum):
 
 
 class ShareCheck:
-    """One claimed upload, and the hand-offs of its share."""
+    """One claimed upload, and the hand-offs of its share. Creating it starts their audit."""
 
-    def __init__(self, auditors: Auditors, inspection: Inspection, upload: UploadClaim) -> None:
+    def __init__(
+        self, auditors: Auditors, inspection: Inspection, link: WorkerLink, upload: UploadClaim
+    ) -> None:
         self.upload = upload
-        self.link = upload.share[0].link
+        self.link = link
         self._auditors = auditors
         self._inspection = inspection
         self._tasks = tasks = auditors.tasks
@@ -38,15 +40,17 @@ class ShareCheck:
             or inspection.inspector.needs_loss_audits()
         )
         self._auditor_count = auditors.count_routine_auditors() if is_sampled else 0
+        self._first_audit = start_audit(auditors, upload.share, self._auditor_count, upload)
 
     async def verify_upload(self) -> Verdict:
         upload = self.upload
         if upload.is_violation:  # It is not finite, and has no payload.
             self._inspection.record_violations(upload.worker_id, upload.share, len(upload.share))
-            return await self.repeat_audit()
+            await self._first_audit
+            return self._decide_verdict()
         fetch = asyncio.create_task(self._fetch_payload())
         try:
-            await self.repeat_audit()
+            await self._first_audit
             if self._auditors.is_outvoted(upload.worker_id) and not upload.is_confirmed:
                 return self._decide_verdict()
             self._has_payload = await fetch

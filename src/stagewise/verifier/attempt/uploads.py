@@ -93,14 +93,20 @@ class Uploads:
         self._tasks.append(entry.task)
 
     async def _collect_upload(self, entry: _Entry) -> None:
-        link, shares, upload = entry.share[0].link, self._shares, None
-        if link in shares.active:
-            codec = shares.pool.capacity.choose_gradient_codec(link.timing, self.is_early)
-            upload = await shares.tasks.request_upload(entry.share, codec)
-        if upload is None:
+        # A claim is audited even if its upload is discarded before it arrives.
+        self._auditors.audit_tasks.append(
+            claim := asyncio.create_task(self._request_claim(entry.share))
+        )
+        if (check := await asyncio.shield(claim)) is None:
             return self._redo_upload(entry)
-        check = ShareCheck(self._auditors, self._inspection, upload)
         self._apply_verdict(entry, await check.verify_upload(), check)
+
+    async def _request_claim(self, share: list[WorkItem]) -> ShareCheck | None:
+        link, shares = share[0].link, self._shares
+        codec = shares.pool.capacity.choose_gradient_codec(link.timing, self.is_early)
+        if link in shares.active and (upload := await shares.tasks.request_upload(share, codec)):
+            return ShareCheck(self._auditors, self._inspection, link, upload)
+        return None
 
     def _apply_verdict(self, entry: _Entry, verdict: Verdict, check: ShareCheck) -> None:
         match verdict:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Container, Sequence
+from typing import Any
 
 from stagewise.detection.auditor_count import compute_auditor_count
 from stagewise.detection.votes import Vote
@@ -9,6 +10,7 @@ from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.verifier.audits.draw import draw_links
 from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.selection import LAST_RESORT_DURATION_RATIO
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import Claim, Result
@@ -25,7 +27,7 @@ class Auditors:
         self._pool = tasks.pool
         self.quorum = tasks.pool.quorum
         """Fixed for the attempt, because later members do not get its weights."""
-        self.audit_tasks: list[asyncio.Task[None]] = []
+        self.audit_tasks: list[asyncio.Task[Any]] = []
         self.request_count = 0
         self._outvoted_ids: set[int] = set()
         """Their reviews no longer count, so that one dispute settles all of them."""
@@ -75,7 +77,7 @@ class Auditors:
         self, count: int, microbatch_count: int, asked_ids: Container[int], is_last_resort: bool
     ) -> list[WorkerLink]:
         """Draw up to `count` further workers. Slow ones and violators are the last resort."""
-        for tier in self._list_tiers()[: None if is_last_resort else 2]:
+        for tier in self._list_tiers(is_last_resort):
             if links := [link for link in tier if link.worker_id not in asked_ids]:
                 size = 2 * microbatch_count * self.tasks.codecs.hand_off_size
                 cost = RequestCost(RequestKind.AUDIT, size, 0, microbatch_count)
@@ -83,7 +85,8 @@ class Auditors:
         return []
 
     def find_link(self, worker_id: int) -> WorkerLink | None:
-        return next((link for link in self._list_tiers()[-1] if link.worker_id == worker_id), None)
+        links = self._list_tiers(is_last_resort=True)[-1]
+        return next((link for link in links if link.worker_id == worker_id), None)
 
     def record_dispute(self, claim: Claim) -> None:
         self._pool.dispute_counts[claim.worker_id] += not claim.is_disputed
@@ -129,14 +132,21 @@ class Auditors:
     def cancel_audits(self) -> None:
         cancel_tasks(self.audit_tasks)
 
-    def _list_tiers(self) -> Sequence[list[WorkerLink]]:
-        """Return the candidates of the draw, from the preferred ones to all that can answer."""
-        pool = self._pool
+    def _list_tiers(self, is_last_resort: bool = False) -> Sequence[list[WorkerLink]]:
+        """Return the candidates of the draw, in order of preference."""
+        pool, selector = self._pool, self._pool.selector
         live = pool.list_live_links(self.tasks.replica_hash)
         prompt = pool.select_prompt_links(live)
-        tiers = [pool.selector.select_reliable_links(prompt), prompt, live]
-        tiers = [[link for link in tier if link.worker_id not in pool.violators] for tier in tiers]
-        outvoted_ids = self._outvoted_ids
+        tiers = [selector.select_reliable_links(prompt), prompt]
+        if is_last_resort:
+            usable = selector.select_prompt_links(
+                live, pool.member_count, LAST_RESORT_DURATION_RATIO
+            )
+            tiers.append(usable + [link for link in live if link.is_overdue])
+        credible = [
+            [link for link in tier if link.worker_id not in pool.violators] for tier in tiers
+        ]
         return [
-            [item for item in tier if item.worker_id not in outvoted_ids] for tier in (*tiers, live)
+            [link for link in tier if link.worker_id not in self._outvoted_ids]
+            for tier in credible + tiers[2:]
         ]

@@ -1,4 +1,4 @@
-"""Tests the workers without admitted work on one random microbatch. No step waits for a probe.
+"""Tests the workers without admitted work on one random microbatch.
 
 A quorum computes the probe's digests when it is created. Its verdict therefore needs no old weights
 on any peer, however late or far behind the tested worker is.
@@ -10,7 +10,13 @@ from collections.abc import Container
 from typing import NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.detection.worker_states import Origin, Outcome, State, can_give_strike
+from stagewise.detection.worker_states import (
+    Origin,
+    Outcome,
+    State,
+    can_give_strike,
+    has_recent_strike,
+)
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import UploadFormat
@@ -25,6 +31,8 @@ from stagewise.verifier.work_items import Result, UploadClaim, WorkItem
 
 PROBE_INTERVAL_ATTEMPTS = 8
 """For a worker that is neither unverified nor on probation."""
+MAX_LAG_ATTEMPTS = 2
+"""If the probe after a strike takes longer, one step waits for it."""
 MAX_PROBE_COUNT = 32
 """The stored ones, for workers that lag behind the weights."""
 
@@ -55,7 +63,9 @@ class Probes:
         """Newest first."""
         self._last_attempt_numbers: dict[int, int] = {}
         """By worker ID, that of its last probe."""
-        self._running_links: set[WorkerLink] = set()
+        self._running_links: dict[WorkerLink, asyncio.Task[None]] = {}
+        self._awaited_counts: dict[int, int] = {}
+        """By worker ID, its number of strikes when a step last waited for its probe."""
         self._has_changed = asyncio.Event()
 
     def begin_attempt(self, tasks: StageTasks) -> None:
@@ -67,6 +77,24 @@ class Probes:
 
     def start_due_probes(self) -> None:
         self._has_changed.set()
+
+    async def wait_for_late_probes(self, timeout_seconds: float) -> None:
+        """Delay alone must not postpone an eviction. Each strike costs the run at most one wait."""
+        late, number = [], self._pool.detector.attempt_number
+        for link, task in self._running_links.items():
+            worker_id, count = link.worker_id, link.known_strike_count
+            is_late = number > self._last_attempt_numbers[worker_id] + MAX_LAG_ATTEMPTS
+            is_recent = has_recent_strike(self._pool.detector.get_record(worker_id), number)
+            if is_late and is_recent and count > self._awaited_counts.get(worker_id, 0):
+                self._awaited_counts[worker_id] = count
+                late.append(task)
+        if late:
+            await asyncio.wait(late, timeout=timeout_seconds)
+
+    def is_testing(self, link: WorkerLink) -> bool:
+        """Return whether a probe is running, or the next one follows in the next attempt."""
+        state = self._pool.detector.get_state(link.worker_id)
+        return link in self._running_links or state in (State.UNVERIFIED, State.PROBATION)
 
     def needs_current_weights(self, link: WorkerLink) -> bool:
         """Return whether deltas would only delay the next verdict on a lagging worker."""
@@ -96,8 +124,9 @@ class Probes:
                 for link in due:
                     if (probe := self._find_probe(link)) is not None:
                         self._last_attempt_numbers[link.worker_id] = attempt.id.number
-                        self._running_links.add(link)
-                        group.create_task(self._run_probe(link, probe, attempt))
+                        self._running_links[link] = group.create_task(
+                            self._run_probe(link, probe, attempt)
+                        )
 
     def _is_due(self, link: WorkerLink, attempt: _Attempt) -> bool:
         detector, number = self._pool.detector, attempt.id.number
@@ -144,7 +173,8 @@ class Probes:
         work = WorkItem(microbatch, stage_input, labels, link, output_gradient)
         fields = NO_CLAIMANT_ID, b"", Origin(attempt.id, 0)
         work.results = {direction: Result(*fields) for direction in Direction}
-        upload_format = UploadFormat(min(sizes, key=sizes.__getitem__), generator.getrandbits(31))
+        # The most precise codec shows the smallest error, and only its digest is sent.
+        upload_format = UploadFormat(max(sizes, key=sizes.__getitem__), generator.getrandbits(31))
         upload = UploadClaim(*fields, [work], upload_format)
         collection = group.create_task(_audit_work(tasks, work, upload, self._pool.quorum.size))
         self._probes.appendleft(_Probe(attempt, upload, collection))
@@ -155,7 +185,7 @@ class Probes:
         except Exception as error:  # One worker's results must not end the whole stage.
             context = {"message": "A probe failed", "exception": error}
             asyncio.get_running_loop().call_exception_handler(context)
-        self._running_links.remove(link)
+        del self._running_links[link]
         self._has_changed.set()
 
     async def _test_worker(self, link: WorkerLink, probe: _Probe, attempt: _Attempt) -> None:

@@ -10,6 +10,7 @@ import logging
 from stagewise.config import RunConfig
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.timing import DEADLINE_RATIO
 
 logger = logging.getLogger(__name__)
 
@@ -60,23 +61,25 @@ class Deadlines:
         pass_seconds = self._pool.typical_overheads.max_pass_seconds
         stall_seconds = min(MIN_STALL_SECONDS + pass_seconds, MAX_STALL_SECONDS)
         links = self._pool.links.values()
-        waits = [
-            link.waited_seconds
-            for link in links
-            if link.waited_seconds > stall_seconds
-            and link.is_awaited
-            and link.waited_seconds > self.compute_deadline(link)
+        slow = [link for link in links if link.waited_seconds > stall_seconds]
+        late = [
+            link
+            for link in slow
+            if link.is_awaited and link.waited_seconds > self.compute_deadline(link)
         ]
-        if not waits:
+        if not late:
             return None
-        return f"{len(waits)} of {len(links)} workers have not answered for {min(waits):.0f} s"
+        waits = [link.waited_seconds for link in slow if link in late or not link.reply_byte_count]
+        cause = f"{len(waits)} of {len(links)} workers have not answered for {min(waits):.0f} s"
+        idle_count = sum(not link.pending for link in links)
+        return f"{cause}, and {idle_count} had no request to answer" if idle_count else cause
 
     def compute_deadline(self, link: WorkerLink) -> float:
         """Return the seconds that the oldest request may take."""
         allowed_seconds = link.timing.compute_allowed_seconds(link.pending[0].cost)
         # A replacement costs a peer one more upload, so it does not pay after a shorter wait.
         upload_seconds = self._pool.capacity.upload_budget_seconds
-        grace_seconds = max(MIN_GRACE_SECONDS, allowed_seconds, upload_seconds)
+        grace_seconds = max(MIN_GRACE_SECONDS, allowed_seconds / DEADLINE_RATIO, upload_seconds)
         return allowed_seconds + min(grace_seconds, self._timeout_seconds)
 
     def _compute_shared_delay(self) -> float:

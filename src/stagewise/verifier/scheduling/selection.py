@@ -20,6 +20,8 @@ FREE_UPLOAD_FLOW_FRACTION, FREE_DOWNLOAD_FLOW_FRACTION = 0.1, 0.5
 FLOW_SAMPLE_COUNT = 64
 MAX_DURATION_RATIO = 8
 """No step waits for a worker that takes this many times as long as its peers, unless it must."""
+LAST_RESORT_DURATION_RATIO = 32
+"""Replaces it for a vote that the other workers leave undecided."""
 # In each step, a worker downloads a delta, and about this many operands to audit.
 AUDIT_OPERAND_COUNT = 16
 # With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
@@ -57,7 +59,9 @@ class Selector:
         """A slow worker lengthens the flow, so one long flow must not admit it for good."""
         return max(FREE_SECONDS, flow_fraction * min(self.flow_times, default=0.0))
 
-    def select_prompt_links(self, live: list[WorkerLink], member_count: int) -> list[WorkerLink]:
+    def select_prompt_links(
+        self, live: list[WorkerLink], member_count: int, max_ratio: float = MAX_DURATION_RATIO
+    ) -> list[WorkerLink]:
         """Return the workers that can start a task without delaying a step."""
         seconds = {link: self._predict_audit_seconds(link) for link in live if not link.is_overdue}
         if not seconds:
@@ -68,7 +72,7 @@ class Selector:
             : max(count, self._config.verification.min_worker_count)
         ]
         free_seconds = self.compute_free_seconds(FREE_DOWNLOAD_FLOW_FRACTION)
-        limit = max(MAX_DURATION_RATIO * reference[-1], free_seconds)
+        limit = max(max_ratio * reference[-1], free_seconds)
         return [link for link in seconds if seconds[link] <= limit]
 
     def select_reliable_links(self, links: list[WorkerLink]) -> list[WorkerLink]:

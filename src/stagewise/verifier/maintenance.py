@@ -1,10 +1,11 @@
 """What a verifier does with each worker outside the steps: measure its link, update its weights."""
 
 import asyncio
-from collections.abc import Callable
+import functools
 
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.worker import LinkSample, MeasureLink
+from stagewise.verifier.audits.probes import Probes
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.replica_feed import CHUNK_SIZE, ReplicaFeed
@@ -22,9 +23,12 @@ MEASUREMENT_INTERVAL_ATTEMPTS = 10
 class WorkerMaintenance:
     """Runs the background coroutines of each connected worker of a stage."""
 
-    def __init__(self, pool: WorkerPool, feed: ReplicaFeed, hand_off_size: int) -> None:
+    def __init__(
+        self, pool: WorkerPool, feed: ReplicaFeed, probes: Probes, hand_off_size: int
+    ) -> None:
         self._pool = pool
         self._feed = feed
+        self._probes = probes
         self._sample_size = min(max(hand_off_size, MIN_LINK_SAMPLE_SIZE), MAX_LINK_SAMPLE_SIZE)
         self._is_sample_long = self._sample_size > hand_off_size
         self._has_update = asyncio.Event()
@@ -35,22 +39,23 @@ class WorkerMaintenance:
         self._has_update.set()
         self._has_update.clear()
 
-    async def maintain_worker(self, link: WorkerLink, is_paused: Callable[[], bool]) -> None:
-        """Run until the connection closes. While `is_paused`, a lagging worker gets no deltas."""
+    async def maintain_worker(self, link: WorkerLink) -> None:
+        """Run until the connection closes."""
         await self._measure_uplink(link)
         # Without weights, the download is the sample.
         await self._measure_downlink(link, needs_sample=bool(link.replica_hashes))
         link.is_measured = True
         async with asyncio.TaskGroup() as group:
             tasks = [
-                group.create_task(self._synchronize_replicas(link, is_paused)),
+                group.create_task(self._synchronize_replicas(link)),
                 group.create_task(self._repeat_measurements(link)),
             ]
             await asyncio.wait([link.connection.closed])
             for task in tasks:
                 task.cancel()
 
-    async def _synchronize_replicas(self, link: WorkerLink, is_paused: Callable[[], bool]) -> None:
+    async def _synchronize_replicas(self, link: WorkerLink) -> None:
+        is_paused = functools.partial(self._probes.needs_current_weights, link)
         while True:
             if await self._feed.synchronize_replica(link, is_paused):
                 await self._has_update.wait()
@@ -66,7 +71,11 @@ class WorkerMaintenance:
 
         while True:
             period_index = get_period_index()
-            while get_period_index() == period_index or pool.is_active(link):
+            while (
+                get_period_index() == period_index
+                or pool.is_active(link)
+                or self._probes.is_testing(link)
+            ):
                 await self._has_update.wait()
             idle_count = pool.detector.attempt_number - link.last_admitted_attempt
             if idle_count > MEASUREMENT_INTERVAL_ATTEMPTS // 2 and link.replica_hashes:
