@@ -4,6 +4,7 @@ import dataclasses
 import importlib.util
 import multiprocessing
 import re
+import sys
 import types
 from concurrent.futures import ProcessPoolExecutor
 
@@ -11,12 +12,15 @@ import numpy as np
 import pytest
 import torch
 
-from stagewise.codecs import gradient
+from stagewise.codecs import gradient, replica
 from stagewise.codecs.conformance import create_extreme_rows
 from stagewise.codecs.quantizer import GAUSSIAN_STEPS, create_quantizer
+from stagewise.codecs.replica import ReplicaCodec
 from stagewise.codecs.rotation import create_rotation, expand_block_signs
-from stagewise.exact import cuda_library
+from stagewise.config import ModelConfig
+from stagewise.exact import cuda_library, selection
 from stagewise.exact.cases import DISTRIBUTIONS, OPERATIONS, Case, run_operation
+from stagewise.model.layout import create_layout
 from tests.exact.comparison import MIXTURES, assert_matches_reference, draw_case
 
 CPU = torch.device("cpu")
@@ -86,12 +90,48 @@ def compare_quantized_uploads(device):
             assert torch.equal(codes.cpu()[:, is_finite], expected_codes[:, is_finite])
 
 
+def iterate_applied_deltas(device):
+    """Yield the replica from the fused kernel, and the one from the definition."""
+    from stagewise.codecs.replica_cuda import apply_fused_delta
+
+    for name, size in (("int1", 32), ("int2", 24)):
+        layout = create_layout(ModelConfig(hidden_size=size, intermediate_size=3, head_count=2), 1)
+        codec, generator = ReplicaCodec(layout, name), np.random.default_rng(size)
+        rows = create_extreme_rows(np.arange(layout.parameter_count // size) % 7 * 21, size)
+        # Any two of these bytes are a finite scale, from zero and subnormal to large.
+        data = generator.choice(np.uint8([0, 0x0D, 0x25, 0x3A, 0x80, 0xC7]), codec.delta_size)
+        operands = rows.flatten(), torch.from_numpy(data), torch.empty(rows.numel())
+        yield (
+            apply_fused_delta(codec.packing, *(item.to(device, copy=True) for item in operands)),
+            codec.apply_with_torch(*operands),
+        )
+
+
+def compare_applied_deltas(device):
+    for actual, expected in iterate_applied_deltas(device):
+        assert torch.equal(actual.cpu().view(torch.int32), expected.view(torch.int32))
+
+
 @pytest.fixture(scope="module")
 def interpreter_process():
     """Triton reads `TRITON_INTERPRET` when it is imported."""
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         pool.submit(enable_interpreter).result()
         yield pool
+
+
+@pytest.fixture
+def exact_int8_product(monkeypatch):
+    if DEVICE == CPU:  # Without VNNI, its int8 product can saturate.
+        monkeypatch.setattr(torch, "_int_mm", lambda a, b: (a.double() @ b.double()).int())
+
+
+def is_delta_kernel_selected(is_broken):
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(replica, "supports_triton", lambda device: True)
+        if is_broken:
+            monkeypatch.setattr("stagewise.codecs.replica_cuda.launch_kernel", lambda *_: None)
+        return replica._select_delta_kernel.__wrapped__("int0.5", CPU) is not None
 
 
 def enable_interpreter():
@@ -113,10 +153,11 @@ def test_kernels_match_the_reference_in_the_interpreter(operation, interpreter_p
 
 
 @requires_triton
-def test_the_upload_kernel_matches_its_definition(interpreter_process):
-    interpreter_process.submit(compare_quantized_uploads, CPU).result()
+@pytest.mark.parametrize("compare_results", [compare_quantized_uploads, compare_applied_deltas])
+def test_codec_kernels_match_their_definitions(compare_results, interpreter_process):
+    interpreter_process.submit(compare_results, CPU).result()
     if DEVICE != CPU:
-        compare_quantized_uploads(DEVICE)
+        compare_results(DEVICE)
 
 
 @requires_triton
@@ -149,6 +190,7 @@ def test_compiled_kernels_are_exact_fit_the_gpu_and_serve_any_batch(capability, 
     monkeypatch.setattr("stagewise.exact.cuda.products._is_hopper", lambda _: capability == 90)
 
     list(iterate_quantized_uploads(CPU))
+    list(iterate_applied_deltas(CPU))
     assert compile_operations(1) == compile_operations(3) == compile_operations(16)
     assert any(".s32.s8.s8" in kernel.asm["ptx"] for kernel in kernels.values())
     for kernel in kernels.values():
@@ -157,10 +199,23 @@ def test_compiled_kernels_are_exact_fit_the_gpu_and_serve_any_batch(capability, 
 
 
 @pytest.mark.parametrize("operation", ["linear", "matrix_gradient"])
-def test_library_products_match_the_reference(operation, monkeypatch):
+def test_library_products_match_the_reference(operation, exact_int8_product, monkeypatch):
     monkeypatch.setattr(cuda_library, "BAND_VALUE_COUNT", 2**16)
-    if DEVICE == CPU:  # The CPU's int8 product can saturate without VNNI.
-        monkeypatch.setattr(torch, "_int_mm", lambda a, b: (a.double() @ b.double()).int())
     backend = cuda_library.CudaLibraryBackend(DEVICE)
     for seed in range(len(MIXTURES)):
         assert_matches_reference(backend, operation, draw_case(seed))
+
+
+def test_a_gpu_without_triton_uses_the_library_products(exact_int8_product, monkeypatch):
+    monkeypatch.setitem(sys.modules, "stagewise.exact.cuda", None)
+    monkeypatch.setitem(selection.FUSED_BACKENDS, DEVICE.type, selection.FUSED_BACKENDS["cuda"])
+    create_uncached = selection._create_tested_backend.__wrapped__
+    monkeypatch.setattr(selection, "_create_tested_backend", create_uncached)
+
+    assert selection.select_backend.__wrapped__(DEVICE).name == "cuda-library"
+
+
+@requires_triton
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_only_a_correct_delta_kernel_is_selected(is_broken, interpreter_process):
+    assert interpreter_process.submit(is_delta_kernel_selected, is_broken).result() != is_broken

@@ -39,7 +39,7 @@ from stagewise.codecs.rotation import (
     expand_block_signs,
 )
 from stagewise.codecs.scales import MAX_SCALE, ScaleCodec
-from stagewise.exact.selection import select_backend
+from stagewise.exact.selection import supports_triton
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_bytes, allocate_floats
 from stagewise.numerics.devices import copy_to_host
@@ -73,8 +73,7 @@ def select_gradient_block_size(layout: StageLayout) -> int:
 def _select_block_quantizer(
     quantizer: Quantizer, rotation: Rotation, device: torch.device
 ) -> Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]:
-    """The fused back end is selected only where Triton works."""
-    if device.type == "cuda" and select_backend(device).name == "cuda":
+    if supports_triton(device):
         from stagewise.codecs.quantizer_cuda import create_fused_quantizer
 
         return create_fused_quantizer(quantizer, rotation, device)

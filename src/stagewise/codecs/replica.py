@@ -10,7 +10,7 @@ multiply-add. A scale of 0 keeps a subnormal weight, also where arithmetic would
 
 import functools
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import blake3
 import numpy as np
@@ -30,8 +30,10 @@ from stagewise.codecs.blocks import (
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import MAGNITUDE_MASK, decode_floats, view_bytes, widen_bfloat16
 from stagewise.codecs.sparse_delta import SparseDeltaCodec
+from stagewise.config import ModelConfig
+from stagewise.exact.selection import supports_triton
 from stagewise.jit import compile_kernel, create_input_type
-from stagewise.model.layout import StageLayout
+from stagewise.model.layout import StageLayout, create_layout
 from stagewise.numerics.buffers import allocate_floats, concatenate_buffers
 from stagewise.numerics.devices import allocate_on_device
 from stagewise.numerics.parallel import get_thread_count
@@ -48,7 +50,7 @@ MIN_APPLIED_SCALE = 2.0**-100
 """Below `MIN_SCALE`. A smaller scale counts as 0, and a larger one absorbs any subnormal."""
 PARALLEL_HASH_MIN_BYTES = 1 << 26
 TILE_BLOCK_COUNT = 16
-ACCELERATOR_CHUNK_BLOCK_COUNT = 128 * CHUNK_BLOCK_COUNT
+ACCELERATOR_CHUNK_BLOCK_COUNT = 32 * CHUNK_BLOCK_COUNT
 
 
 def hash_weights(flat: Tensor) -> str:
@@ -212,6 +214,8 @@ class ReplicaCodec:
         for delta in deltas:
             if replica.is_cpu:
                 replica = self._apply_on_cpu(replica, view_bytes(delta), output)
+            elif apply_kernel := _select_delta_kernel(self.name, replica.device):
+                replica = apply_kernel(self.packing, replica, delta, output)
             else:
                 replica = self.apply_with_torch(replica, delta, output)
         return output
@@ -252,3 +256,18 @@ class ReplicaCodec:
 
     def _view_blocks(self, flat: Tensor) -> np.ndarray:
         return flat.numpy().reshape(self.packing.block_count, self.packing.block_size)
+
+
+@functools.cache
+def _select_delta_kernel(name: str, device: torch.device) -> Callable[..., Tensor] | None:
+    """A worker applies deltas on its device with any back end, so the kernel has its own test."""
+    if not supports_triton(device):
+        return None
+    from stagewise.codecs.replica_cuda import apply_fused_delta
+
+    layout = create_layout(ModelConfig(), 1)
+    codec, replica = ReplicaCodec(layout, name), torch.arange(layout.parameter_count).sin()
+    delta = codec.encode_delta(1.01 * replica, replica)
+    values = replica.to(device, copy=True)
+    apply_fused_delta(codec.packing, values, codec.import_delta(delta, device), values)
+    return apply_fused_delta if values.cpu().equal(codec.apply_delta(replica, delta)) else None

@@ -36,6 +36,11 @@ def select_backend(device: torch.device, uses_reference: bool = False) -> Backen
     return _create_tested_backend(REFERENCE_BACKEND, device)
 
 
+def supports_triton(device: torch.device) -> bool:
+    """Return whether the back end of Triton kernels has passed its test on `device`."""
+    return device.type == "cuda" and select_backend(device, False).name == "cuda"
+
+
 @functools.cache
 def _create_tested_backend(path: str, device: torch.device) -> Backend:
     backend: Backend = pkgutil.resolve_name(path)(device)
