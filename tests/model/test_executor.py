@@ -50,13 +50,13 @@ def case(request, max_saved_count, monkeypatch):
     return create_case(layout)
 
 
-def assert_close(actual, expected, tolerance=1e-3):
+def assert_close(actual, expected, tolerance=1e-3, device="cpu"):
     if expected is None:
         assert actual is None
         return
-    assert (actual.dtype, actual.device.type) == (torch.float32, "cpu")
+    assert (actual.dtype, actual.device.type) == (torch.float32, device)
     assert actual.shape == expected.shape
-    assert (actual - expected).norm() <= tolerance * expected.norm()
+    assert (actual.cpu() - expected).norm() <= tolerance * expected.norm()
 
 
 @pytest.mark.parametrize("device", DEVICES)
@@ -64,8 +64,8 @@ def test_all_passes_match_autograd(case, device):
     keys = list(range(BATCH_SIZE))
     executor = case.create_executor(device)
     outputs, input_gradients, weight_gradient = case.run_autograd(keys)
-    assert_close(case.run_forward(executor, keys), outputs)
-    assert_close(case.run_backward(executor, keys), input_gradients)
+    assert_close(case.run_forward(executor, keys), outputs, device=device)
+    assert_close(case.run_backward(executor, keys), input_gradients, device=device)
     actual = case.layout.split(executor.compute_weight_gradient(keys).cpu())
     for name, expected in case.layout.split(weight_gradient).items():
         assert_close(actual[name], expected)
