@@ -2,15 +2,14 @@
 
     python benchmarks/kernels/executor_cpu.py --preset home --baseline ../release/src
 
-Each round runs each version in a new process. A line has the milliseconds to prepare one version of
-the weights, and those of each pass for one microbatch. Preparation is what the first passes after
-`load_weights` take longer than the next ones. To measure AVX2 on a newer processor, set
-`NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx,+avx2,+fma ATEN_CPU_CAPABILITY=avx2`.
+Each version runs in its own process, and short rounds alternate, so that both see the same load. A
+line has the median milliseconds to prepare one version of the weights, and those of each pass for
+one microbatch. To measure AVX2 on a newer processor, set `NUMBA_CPU_NAME=haswell
+NUMBA_CPU_FEATURES=+avx,+avx2,+fma ATEN_CPU_CAPABILITY=avx2 MKL_ENABLE_INSTRUCTIONS=AVX2`.
 """
 
 import argparse
-import itertools
-import json
+import contextlib
 import os
 import subprocess
 import sys
@@ -23,10 +22,13 @@ import torch
 import stagewise
 from stagewise.deployment.run_file import load_config
 from stagewise.model.executor import StageExecutor
-from stagewise.model.layout import StageLayout, create_layout
+from stagewise.model.layout import create_layout
 
 STAGE_INDICES = {"first": 0, "middle": 1, "last": 15}
 PHASES = ("prepare", "forward", "backward", "weight gradient")
+ROUND_SECONDS = 0.05
+ALLOCATOR_ENVIRONMENT = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**30)}
+"""As in the workers of `stagewise local`."""
 
 
 def time_passes(executor: StageExecutor, batch_size: int) -> np.ndarray:
@@ -47,28 +49,53 @@ def time_passes(executor: StageExecutor, batch_size: int) -> np.ndarray:
     return np.diff([*times, time.perf_counter()])
 
 
-def measure_stage(layout: StageLayout, batch_size: int, seconds: float) -> list[float]:
-    """Return the median milliseconds of `PHASES`."""
+def serve_rounds(options: argparse.Namespace) -> None:
+    """For each batch size on standard input, print the median milliseconds of `PHASES`."""
+    torch.set_num_threads(options.threads)
+    layout = create_layout(load_config(None, options.preset).model, STAGE_INDICES[options.serve])
     executor = StageExecutor(layout)
     weights = torch.empty(layout.parameter_count).uniform_(-0.035, 0.035)
-    executor.load_weights(weights)
-    time_passes(executor, batch_size)
-    samples, deadline = [], time.monotonic() + seconds
-    while not samples or time.monotonic() < deadline:
-        executor.unload_weights()
-        version = weights.neg_().detach()
-        start = time.perf_counter()
-        executor.load_weights(version)
-        first_seconds = time.perf_counter() - start + time_passes(executor, batch_size)[:2].sum()
-        durations = time_passes(executor, batch_size)
-        samples.append([first_seconds - durations[:2].sum(), *durations / batch_size])
-    return (1000 * np.median(samples, 0)).tolist()
+    for batch_size in map(int, sys.stdin):
+        samples, deadline = [], time.monotonic() + ROUND_SECONDS
+        while not samples or time.monotonic() < deadline:
+            start = time.perf_counter()
+            executor.load_weights(weights)
+            load_seconds = time.perf_counter() - start
+            samples.append([load_seconds, *time_passes(executor, batch_size) / batch_size])
+        print(*1000 * np.median(samples, 0), flush=True)
 
 
-def run_measurement(source_directory: Path) -> np.ndarray:
-    command = [sys.executable, *sys.argv, "--measure"]
-    environment = os.environ | {"PYTHONPATH": str(source_directory)}
-    return np.array(json.loads(subprocess.check_output(command, env=environment)))
+def start_version(source_directory: Path, stage: str) -> subprocess.Popen:
+    return subprocess.Popen(
+        [sys.executable, *sys.argv, "--serve", stage],
+        env=os.environ | {"PYTHONPATH": str(source_directory)} | ALLOCATOR_ENVIRONMENT,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+
+
+def run_round(process: subprocess.Popen, batch_size: int) -> np.ndarray:
+    assert process.stdout is not None
+    print(batch_size, file=process.stdin, flush=True)
+    return np.array(process.stdout.readline().split(), float)
+
+
+def print_results(name: str, batch_size: int, results: np.ndarray) -> None:
+    """`results` are [rounds, versions, phases]."""
+    label = f"{name} batch {batch_size}"
+    for version, medians in zip(("current", "baseline"), np.median(results, 0), strict=False):
+        fields = (f"{phase} {value:8.3f}" for phase, value in zip(PHASES, medians, strict=True))
+        print(f"{label} {version:8}", *fields, sep="  ")
+    if results.shape[1] > 1:
+        passes = results[..., 1:].sum(-1)
+        ratios = np.divide(*passes.T)
+        total_ratios = np.divide(*(results[..., 0] + batch_size * passes).T)
+        print(
+            f"{label} ratio     passes {np.median(ratios):.2f} ({ratios.min():.2f} to "
+            f"{ratios.max():.2f}), with one preparation a batch {np.median(total_ratios):.2f}",
+            flush=True,
+        )
 
 
 def main() -> None:
@@ -77,35 +104,23 @@ def main() -> None:
     parser.add_argument("--stages", nargs="+", choices=STAGE_INDICES, default=list(STAGE_INDICES))
     parser.add_argument("--batch-sizes", nargs="+", type=int, default=[1, 8])
     parser.add_argument("--threads", type=int, default=1)
-    parser.add_argument("--seconds", type=float, default=1.0, help="For each case in each round.")
-    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--rounds", type=int, default=21)
     parser.add_argument("--baseline", type=Path, help="The `src` directory of another version.")
-    parser.add_argument("--measure", action="store_true", help="Run once, and print JSON.")
+    parser.add_argument("--serve", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    cases = list(itertools.product(options.stages, options.batch_sizes))
-    if options.measure:
-        torch.set_num_threads(options.threads)
-        model = load_config(None, options.preset).model
-        layouts = {name: create_layout(model, index) for name, index in STAGE_INDICES.items()}
-        print(
-            json.dumps(
-                [measure_stage(layouts[name], size, options.seconds) for name, size in cases]
-            )
-        )
+    if options.serve:
+        serve_rounds(options)
         return
-    sources = {"current": Path(stagewise.__file__).parents[1]}
-    if options.baseline:
-        sources["baseline"] = options.baseline
-    # [rounds, versions, cases, phases]
-    results = np.array([[*map(run_measurement, sources.values())] for _ in range(options.rounds)])
-    for index, (stage, batch_size) in enumerate(cases):
-        label = f"{options.preset} {stage:6} batch {batch_size}"
-        for version, medians in zip(sources, np.median(results[:, :, index], 0), strict=True):
-            fields = (f"{phase} {value:8.3f}" for phase, value in zip(PHASES, medians, strict=True))
-            print(f"{label} {version:8}", *fields, sep="  ")
-        if options.baseline:
-            ratios = np.divide(*results[:, :, index, 1:].sum(-1).T)
-            print(f"{label} ratio of the passes in each round: {ratios.round(2)}")
+    sources = [Path(stagewise.__file__).parents[1], options.baseline]
+    for stage in options.stages:
+        with contextlib.ExitStack() as stack:
+            processes = [
+                stack.enter_context(start_version(path, stage)) for path in sources if path
+            ]
+            for size in options.batch_sizes:
+                rounds = range(1 + options.rounds)  # The first is a warm-up.
+                results = [[run_round(process, size) for process in processes] for _ in rounds]
+                print_results(f"{options.preset} {stage:6}", size, np.array(results[1:]))
 
 
 if __name__ == "__main__":

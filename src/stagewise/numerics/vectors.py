@@ -82,11 +82,12 @@ for _name, _instruction in {"add": "fadd", "sub": "fsub", "mul": "fmul", "truedi
 
 
 def emit_transposition(builder: ir.IRBuilder, rows: list[ir.Value]) -> list[ir.Value]:
-    """Return the columns of a 16 x 16 block. Each round exchanges one bit of row and lane."""
-    for bit in (1, 2, 4, 8):
-        lanes = range(LANE_COUNT)
-        lower = _INTEGERS([lane + (LANE_COUNT - bit if lane & bit else 0) for lane in lanes])
-        upper = _INTEGERS([lane + (LANE_COUNT if lane & bit else bit) for lane in lanes])
+    """Return the columns of a square block. Each round exchanges one bit of row and lane."""
+    size, lanes = len(rows), range(len(rows))
+    order_type = ir.VectorType(cgutils.int32_t, size)
+    for bit in (1 << shift for shift in range(size.bit_length() - 1)):
+        lower = order_type([lane + (size - bit if lane & bit else 0) for lane in lanes])
+        upper = order_type([lane + (size if lane & bit else bit) for lane in lanes])
         rows = [
             builder.shuffle_vector(rows[row & ~bit], rows[row | bit], upper if row & bit else lower)
             for row in lanes

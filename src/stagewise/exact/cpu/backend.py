@@ -3,6 +3,7 @@
 Arrays are NumPy's, which cost less to create than tensors.
 """
 
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ from torch import Tensor
 from stagewise.exact.backend import AttentionPlan
 from stagewise.exact.cpu import losses, products, quantization, rows
 from stagewise.exact.cpu.attention import run_attention
-from stagewise.exact.cpu.matrices import allocate_matrix
+from stagewise.exact.cpu.matrices import allocate_aligned, allocate_matrix
 from stagewise.exact.cpu.quantization import get_panels_shape
 from stagewise.exact.primitives import ENERGY_BITS
 from stagewise.exact.reference_attention import compute_score_factors
@@ -67,8 +68,8 @@ class CpuBackend:
 
     def prepare_matrix(self, matrix: np.ndarray) -> _PackedMatrix:
         output_size, input_size = matrix.shape
-        row_panels = _quantize_rows(matrix, _NO_VECTOR, ENERGY_BITS)
-        column_panels = allocate_matrix(*get_panels_shape(1, input_size, output_size))
+        row_panels = _quantize_rows(matrix, _NO_VECTOR, ENERGY_BITS, allocate_aligned)
+        column_panels = allocate_aligned(*get_panels_shape(1, input_size, output_size))
         energies = allocate_matrix(len(column_panels), LANE_COUNT)
         kernel = partial(
             quantization.transpose_levels, column_panels, energies, row_panels, output_size
@@ -220,9 +221,14 @@ def _check_residual(residual: np.ndarray | None, shape: tuple[int, ...]) -> np.n
     return residual
 
 
-def _quantize_rows(values: np.ndarray, factors: np.ndarray, energy_bits: int) -> np.ndarray:
+def _quantize_rows(
+    values: np.ndarray,
+    factors: np.ndarray,
+    energy_bits: int,
+    allocate_panels: Callable[[int, int], np.ndarray] = allocate_matrix,
+) -> np.ndarray:
     row_count, width = values.shape
-    panels = allocate_matrix(*get_panels_shape(1, row_count, width))
+    panels = allocate_panels(*get_panels_shape(1, row_count, width))
     kernel = partial(quantization.quantize_row_range, panels, values, factors, energy_bits)
     map_index_ranges(kernel, row_count, width, LANE_COUNT)
     return panels

@@ -6,6 +6,7 @@ memory: a kernel that allocates an array passes it to `keep_alive` after the las
 """
 
 import functools
+import itertools
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -15,7 +16,7 @@ from numba import types
 from numba.core import cgutils
 
 from stagewise.exact.cpu.vectors import FLOAT_VECTOR
-from stagewise.jit import compile_helper, compile_kernel
+from stagewise.jit import CPU_FEATURES, compile_helper
 from stagewise.numerics.buffers import allocate_bytes
 from stagewise.numerics.vectors import (
     FLOATS,
@@ -29,8 +30,9 @@ from stagewise.numerics.vectors import (
 
 ELEMENT_BYTES = 4
 VECTOR_BYTES = ELEMENT_BYTES * LANE_COUNT
-_HUGE_PAGES_MIN_BYTES = 1 << 22
-"""NumPy requests huge pages from this size on. numba never does, but it aligns faster."""
+_TRANSPOSED_TYPE = FLOATS if "+avx512f" in CPU_FEATURES else ir.VectorType(FLOATS.element, 8)
+"""A row of the largest square block that fits the registers."""
+_ALIGNED_MIN_ELEMENTS = 1 << 15
 
 
 class Matrix(NamedTuple):
@@ -160,16 +162,22 @@ def prefetch_vector(builder: ir.IRBuilder, matrix: Any, row: Any, column: Any) -
 def _transpose_block(builder: ir.IRBuilder, strip: Any, source: Any, column: Any) -> None:
     last_row = builder.sub(builder.extract_value(source, 2), create_index(1))
     rows = (_emit_min(builder, create_index(row), last_row) for row in range(LANE_COUNT))
-    pointers = [emit_pointer(builder, source, row, column, FLOATS) for row in rows]
+    pointers = [emit_pointer(builder, source, row, column, _TRANSPOSED_TYPE) for row in rows]
     next_rows = builder.mul(builder.extract_value(source, 1), create_index(LANE_COUNT))
     for pointer in pointers:
-        emit_prefetch(
-            builder, builder.gep(builder.bitcast(pointer, cgutils.voidptr_t), [next_rows])
-        )
-    vectors = emit_transposition(builder, [builder.load(item, align=1) for item in pointers])
-    for offset, vector in enumerate(vectors):
-        row = builder.add(column, create_index(offset))
-        builder.store(vector, emit_pointer(builder, strip, row, create_index(0), FLOATS), align=1)
+        address = builder.bitcast(pointer, cgutils.voidptr_t)
+        emit_prefetch(builder, builder.gep(address, [next_rows]))
+    size = _TRANSPOSED_TYPE.count
+    for part, lane in itertools.product(range(LANE_COUNT // size), range(0, LANE_COUNT, size)):
+        block = [
+            builder.load(cgutils.gep(builder, item, part), align=1)
+            for item in pointers[lane : lane + size]
+        ]
+        for offset, vector in enumerate(emit_transposition(builder, block), part * size):
+            row = builder.add(column, create_index(offset))
+            builder.store(
+                vector, emit_pointer(builder, strip, row, create_index(lane), vector.type), align=1
+            )
 
 
 @compile_helper
@@ -191,29 +199,24 @@ def transpose_rows(strip: Matrix, source: Matrix) -> Matrix:
 
 
 @compile_helper
-def _allocate_aligned(row_count: int, column_count: int) -> np.ndarray:
+def allocate_padded(row_count: int, column_count: int) -> np.ndarray:
+    """Return an uninitialized float32 scratch matrix, with rows of whole, aligned vectors."""
+    column_count += -column_count % LANE_COUNT
     size = row_count * column_count
     buffer = np.empty(size + LANE_COUNT, np.float32)
     start = -np.intp(buffer.ctypes.data) % VECTOR_BYTES // ELEMENT_BYTES
     return buffer[start : start + size].reshape(row_count, column_count)
 
 
-@compile_helper
-def allocate_padded(row_count: int, column_count: int) -> np.ndarray:
-    """Return an uninitialized float32 scratch matrix, with rows of whole, aligned vectors."""
-    return _allocate_aligned(row_count, column_count + -column_count % LANE_COUNT)
-
-
-@compile_kernel(nogil=False)
-def _allocate_small_matrix(row_count: int, column_count: int) -> np.ndarray:
-    return _allocate_aligned(row_count, column_count)
+def allocate_aligned(row_count: int, column_count: int) -> np.ndarray:
+    """Return an uninitialized float32 matrix that starts at a cache line."""
+    buffer = allocate_bytes(row_count * column_count * ELEMENT_BYTES + VECTOR_BYTES)
+    offset = -buffer.ctypes.data % VECTOR_BYTES
+    return np.ndarray((row_count, column_count), np.float32, buffer, offset)
 
 
 def allocate_matrix(row_count: int, column_count: int) -> np.ndarray:
-    """Return an uninitialized float32 matrix that starts at a cache line."""
-    byte_count = row_count * column_count * ELEMENT_BYTES
-    if byte_count < _HUGE_PAGES_MIN_BYTES:
-        return _allocate_small_matrix(row_count, column_count)
-    buffer = allocate_bytes(byte_count + VECTOR_BYTES)
-    offset = -buffer.ctypes.data % VECTOR_BYTES
-    return np.ndarray((row_count, column_count), np.float32, buffer, offset)
+    """Like `allocate_aligned`, unless the alignment would take longer than it saves."""
+    if row_count * column_count < _ALIGNED_MIN_ELEMENTS:
+        return np.empty((row_count, column_count), np.float32)
+    return allocate_aligned(row_count, column_count)

@@ -34,6 +34,8 @@ _PAIR = ir.VectorType(cgutils.int32_t, 1) if _INSTRUCTION else ir.VectorType(ir.
 # The sums of a tile fill half of the vector registers.
 TILE_ROW_COUNT, TILE_PANEL_COUNT = (8, 2) if "+avx512bw" in CPU_FEATURES else (4, 1)
 TILE_WIDTH = TILE_PANEL_COUNT * LANE_COUNT
+_UNROLL_COUNT = 1 if TILE_PANEL_COUNT > 1 else 4
+"""In a small tile, prefetches and loop counters would be a fifth of the instructions."""
 ASSIGN, ACCUMULATE, STORE_INTEGERS = range(3)
 
 
@@ -89,23 +91,35 @@ def _emit_sums(
         [[cgutils.alloca_once_value(builder, register_type(None)) for _ in lanes] for _ in panels]
         for _ in range(TILE_ROW_COUNT)
     ]
-    with cgutils.for_range(builder, pair_count) as loop:
-        offset = builder.mul(loop.index, create_index(LANE_COUNT))
 
-        def load_words(pointer: ir.Value, lane: int, value_type: ir.Type) -> ir.Value:
-            pointer = builder.gep(builder.gep(pointer, [offset]), [create_index(lane)])
-            return builder.load(builder.bitcast(pointer, value_type.as_pointer()), align=1)
+    def load_words(pointer: ir.Value, pair: ir.Value, lane: int, value_type: ir.Type) -> ir.Value:
+        pointer = builder.gep(pointer, [builder.mul(pair, create_index(LANE_COUNT))])
+        pointer = builder.gep(pointer, [create_index(lane)])
+        return builder.load(builder.bitcast(pointer, value_type.as_pointer()), align=1)
 
-        for address, increment in streams:
-            prefetched = builder.add(address, builder.mul(loop.index, increment))
-            emit_prefetch(builder, builder.inttoptr(prefetched, cgutils.voidptr_t))
-        registers = [load_words(panel, lane, register_type) for panel in panels for lane in lanes]
+    def add_products(pair: ir.Value) -> None:
+        registers = [
+            load_words(panel, pair, lane, register_type) for panel in panels for lane in lanes
+        ]
         for row, row_slots in enumerate(slots):
-            pair = load_words(left, row, _PAIR)
-            words = emit_shuffle(builder, pair, pair, [*range(_PAIR.count)] * _REGISTER_LANE_COUNT)
+            word = load_words(left, pair, row, _PAIR)
+            words = emit_shuffle(builder, word, word, [*range(_PAIR.count)] * _REGISTER_LANE_COUNT)
             for slot, register in zip(itertools.chain(*row_slots), registers, strict=True):
                 sums = _emit_register_products(builder, builder.load(slot), words, register)
                 builder.store(sums, slot)
+
+    unrolled_count = builder.and_(pair_count, create_index(-_UNROLL_COUNT))
+    with cgutils.for_range_slice(
+        builder, create_index(0), unrolled_count, create_index(_UNROLL_COUNT)
+    ) as (pair, _):
+        for address, increment in streams:
+            prefetched = builder.add(address, builder.mul(pair, increment))
+            emit_prefetch(builder, builder.inttoptr(prefetched, cgutils.voidptr_t))
+        for offset in range(_UNROLL_COUNT):
+            add_products(builder.add(pair, create_index(offset)))
+    if _UNROLL_COUNT > 1:
+        with cgutils.for_range(builder, pair_count, unrolled_count) as loop:
+            add_products(loop.index)
     return [
         [_emit_concatenation(builder, [*map(builder.load, parts)]) for parts in row_slots]
         for row_slots in slots
