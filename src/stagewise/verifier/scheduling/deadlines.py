@@ -69,7 +69,7 @@ class Deadlines:
         ]
         if not late:
             return None
-        waits = [link.waited_seconds for link in slow if link in late or not link.reply_byte_count]
+        waits = [link.waited_seconds for link in slow if link in late or not link.has_new_bytes]
         cause = f"{len(waits)} of {len(links)} workers have not answered for {min(waits):.0f} s"
         idle_count = sum(not link.pending for link in links)
         return f"{cause}, and {idle_count} had no request to answer" if idle_count else cause

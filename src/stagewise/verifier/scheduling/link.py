@@ -112,8 +112,12 @@ class WorkerLink:
     @property
     def is_silent(self) -> bool:
         """A request is pending, and not even a keepalive has arrived in its maximum interval."""
-        has_new_bytes = self.connection.received_byte_count > self._head_start_byte_count
-        return self.waited_seconds > 2 * TICK_SECONDS and not has_new_bytes
+        return self.waited_seconds > 2 * TICK_SECONDS and not self.has_new_bytes
+
+    @property
+    def has_new_bytes(self) -> bool:
+        """Whether any have arrived since the oldest pending request became the oldest."""
+        return self.connection.received_byte_count > self._head_start_byte_count
 
     @property
     def queued_delta_count(self) -> int:
