@@ -1,5 +1,7 @@
 """Votes on digests. Each character is one worker's digest, and the first is the claimant's."""
 
+from unittest import mock
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -7,7 +9,7 @@ from hypothesis import strategies as st
 from stagewise.config import VerificationConfig
 from stagewise.detection.auditor_count import compute_auditor_count, compute_collusion_probability
 from stagewise.detection.membership import compute_quorum
-from stagewise.detection.violators import Violators
+from stagewise.detection.violators import Results, Violators
 from stagewise.detection.votes import Vote
 
 
@@ -29,7 +31,7 @@ def create_vote(digests, member_count, violator_ids=(), is_violation=False):
         pytest.param(("abbaa", 5), 1, True, (), id="rival_quorums"),
         pytest.param(("abba", 4), 2, False, (), id="tie"),
         pytest.param(("abbb", 4, {1, 2, 3}), 1, False, (), id="violators_blame_nobody"),
-        pytest.param(("aaab", 4, {0, 1, 2}), 1, False, (), id="violators_overrule_nobody"),
+        pytest.param(("aaab", 4, {0, 1, 2}), 1, True, (), id="violators_confirm_without_blame"),
         pytest.param(("aaab", 4, {0, 1, 2, 3}), 2, True, (), id="all_are_violators"),
         pytest.param(("aaabb", 5, {0, 1, 2}), 0, False, (0, 1, 2), id="outvoted_violators"),
         pytest.param(("aaab", 4, (), True), 1, True, (), id="reproduced_violation"),
@@ -74,19 +76,38 @@ def test_collusion_probability_is_that_of_a_draw_without_replacement():
     assert compute_collusion_probability(4, 4, 29) == 0
 
 
+def add_violations(
+    violators, worker_id, attempt_number, result_count, auditor_ids=(), kind="upload"
+):
+    """Two of the results are violations."""
+    claim = mock.Mock(list_supporter_ids=lambda: [worker_id, *auditor_ids])
+    violators.add_results(
+        worker_id, Results(attempt_number, kind, result_count, {10: claim, 11: claim})
+    )
+
+
 def test_violations_count_if_they_are_most_of_a_share_until_a_commit():
     violators = Violators()
-    for worker_id, attempt_number, result_count in ((0, 5, 3), (1, 5, 4), (2, 7, 2)):
-        violators.add_violations(worker_id, attempt_number, {10, 11}, result_count)
+    for arguments in ((0, 5, 3, [3]), (1, 5, 4), (2, 7, 2)):
+        add_violations(violators, *arguments)
+    assert [key in violators for key in range(4)] == [True, False, True, False]
     violators.record_refusal(5, tainted=())
-    assert [key in violators for key in range(3)] == [True, False, True]
+    assert [key in violators for key in range(4)] == [True, False, True, True]
     violators.record_commit(6)
-    assert [key in violators for key in range(3)] == [False, False, True]
+    assert [key in violators for key in range(4)] == [False, False, True, False]
+
+
+def test_only_later_results_of_the_same_kind_clear_a_violator():
+    violators = Violators()
+    for number, (kind, result_count) in enumerate([("upload", 2), ("FORWARD", 9), ("upload", 9)]):
+        add_violations(violators, 0, number, result_count, kind=kind)
+        violators.record_refusal(number, tainted=())
+        assert (0 in violators) == (number < 2)
 
 
 def test_p7_violations_of_tainted_microbatches_stop_counting():
     violators = Violators()
-    violators.add_violations(0, 5, {10, 11}, 3)
+    add_violations(violators, 0, 5, 3)
     assert 0 in violators
     violators.record_refusal(5, tainted=[10])
     assert 0 not in violators

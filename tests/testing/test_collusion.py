@@ -107,8 +107,10 @@ def test_slow_or_unreliable_workers_audit_if_the_others_are_no_quorum(
         monkeypatch.setattr(
             Selector,
             method_name,
-            lambda _, links, *counts: (
-                [link for link in links if link.worker_id not in honest_ids] or links
+            lambda _, links, count=0, last_resort_ratio=None: (
+                links
+                if last_resort_ratio
+                else ([link for link in links if link.worker_id not in honest_ids] or links)
             ),
         )
         assert_commits(harness, step_count=12)

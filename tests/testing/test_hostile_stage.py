@@ -125,7 +125,7 @@ def test_p6_hostile_stage_commits_no_scaled_update():
     assert not count_committed_corruption(f"{__name__}:ScaledUpdate,stage=1", 2)
 
 
-def test_returning_honest_worker_ends_the_stall_of_noise_uploads():
+def test_quorum_of_honest_workers_ends_the_stall_of_noise_uploads():
     overrides = (
         *("local.workers_per_stage=4", "local.emulate_links=false", "training.seed=1"),
         *("compression.weight_gradient=float32", "compression.hand_off=float32"),
@@ -138,6 +138,7 @@ def test_returning_honest_worker_ends_the_stall_of_noise_uploads():
         harness.run_steps(6, max_refusal_count=21)
         assert harness.totals.step_count == 5
         honest.machine.start_process()
+        harness.cluster.add_worker(2)
         harness.run_steps(10, max_refusal_count=20)
         assert harness.totals.step_count == 10
         assert not any(record.corrupted_upload_count for record in harness.get_worker_records())

@@ -72,11 +72,11 @@ class FaultInOneTask:
         return losses
 
 
-def test_p9_one_wrong_answer_gives_one_strike_and_refuses_no_step():
+def test_p9_one_wrong_answer_gives_one_strike():
     with create_harness("local.workers_per_stage=3", "training.microbatch_count=16") as harness:
         harness.run_steps(2)
         worker = find_fastest_worker(harness, LAST_STAGE_INDEX)
         worker.start_attack(parse_attack_spec(f"{__name__}:FaultInOneTask"), {})
         harness.run_until(lambda: worker.record.first_attack_attempt)
         harness.run_steps(harness.totals.step_count + 6)
-    assert (harness.totals.strike_counts, harness.totals.refusal_causes) == ({1: 1}, {})
+    assert harness.totals.strike_counts == {1: 1}

@@ -181,7 +181,7 @@ def delay_replies(harness, worker, request_types, seconds):
 
 
 def test_p9_late_probes_give_no_failure(monkeypatch):
-    """The slow downlink excludes the worker from admitted work and audits, so no step waits."""
+    """Once it is measured, the worker gets no admitted work and no audits, so no step waits."""
     failed_ids, probed_ids = [], []
     monkeypatch.setattr(WorkerPool, "add_failure", lambda pool, key: failed_ids.append(key))
     observe_probes(monkeypatch, lambda link, number: probed_ids.append(link.worker_id))
@@ -189,10 +189,12 @@ def test_p9_late_probes_give_no_failure(monkeypatch):
         worker = harness.cluster.list_workers(0)[0]
         worker.link.profile = LinkProfile(1e6, 2e6, 0.02)
         delay_replies(harness, worker, Upload, 1.0)
-        harness.run_steps(100)
+        harness.run_steps(5)
         worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
+        initial_count = harness.totals.state.committed_step_counts[worker_id]
+        harness.run_steps(100)
         assert probed_ids.count(worker_id) >= 5
-        assert not harness.totals.state.committed_step_counts[worker_id]
+        assert harness.totals.state.committed_step_counts[worker_id] == initial_count
         assert not failed_ids
 
 

@@ -238,7 +238,9 @@ class Attempt:
         self.refusal = stall
         clean, tainted = await self._finish_audits()
         length = self._ledger.state.length
-        requests = [Abort(self._id, index, length, clean, tainted) for index in self._stage_indices]
+        requests = [
+            Abort(self._id, index, length, clean, tainted[index]) for index in self._stage_indices
+        ]
         replies = await self._caller.call_reachable_stages(
             requests, Aborted(None, [], "a verifier failed")
         )
@@ -252,8 +254,8 @@ class Attempt:
             Refusal(self._assign_step(), stall.cause, stall.stage_index, detectors, unix_time)
         )
 
-    async def _finish_audits(self) -> tuple[list[int], list[int]]:
-        """Return the values of `Abort.clean` and `Abort.tainted`."""
+    async def _finish_audits(self) -> tuple[list[int], list[list[int]]]:
+        """Return `Abort.clean`, and `Abort.tainted` by stage index."""
         admitted = []
         if self._seal is not None and self._has_too_few:
             self._seal.remove_evicted(self._ledger.state.evictions)
@@ -265,7 +267,11 @@ class Attempt:
         ]
         reports = await self._caller.call_reachable_stages(requests, AuditReport([], []))
         clean = set(admitted).intersection(*(report.confirmed for report in reports))
-        return sorted(clean), sorted({index for report in reports for index in report.tainted})
+        tainted = [
+            sorted({index for other in reports if other is not report for index in other.tainted})
+            for report in reports
+        ]
+        return sorted(clean), tainted
 
     def _explain_removals(self, stall: Stall, replies: Sequence[Aborted]) -> Stall:
         """Name what the audits found. If no worker is at fault, the model is."""

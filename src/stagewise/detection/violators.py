@@ -1,53 +1,67 @@
 """The workers of a stage whose results the statistics have rejected since its last commit. Pure.
 
 A neighbour's corrupt operand can make an honest result a violation. So the violations must be most
-of a worker's results in one pass, and those of tainted microbatches stop counting.
+of a worker's results of one kind, and those of tainted microbatches stop counting.
 """
 
-from collections.abc import Collection, Set
-from typing import NamedTuple
+from collections.abc import Container, Mapping
+from typing import NamedTuple, Protocol
 
 
-class _Violations(NamedTuple):
+class Violation(Protocol):
+    """A claim that the statistics reject."""
+
+    def list_supporter_ids(self) -> list[int]: ...
+
+
+class Results(NamedTuple):
+    """One worker's results of one kind in one attempt."""
+
     attempt_number: int
-    microbatches: Set[int]
+    kind: str
     result_count: int
+    violations: Mapping[int, Violation]
+    """By microbatch."""
 
 
 class Violators:
     """See `detection.votes` for the effect. Not stored."""
 
     def __init__(self) -> None:
-        self._open: dict[int, list[_Violations]] = {}
-        """By worker ID, those of the open attempts."""
-        self._refused_ids: set[int] = set()
-        """The violators of the attempts that were refused since the last commit."""
+        self._open: list[tuple[int, Results]] = []
+        """With their worker IDs, the results of the open attempts."""
+        self._refused: set[tuple[int, str]] = set()
+        """Each worker and kind whose latest results in a refused attempt were violations."""
+        self._worker_ids: set[int] = set()
 
     def __contains__(self, worker_id: object) -> bool:
-        return worker_id in self._open or worker_id in self._refused_ids
+        return worker_id in self._worker_ids
 
-    def add_violations(
-        self, worker_id: int, attempt_number: int, microbatches: Set[int], result_count: int
-    ) -> None:
-        """Record that `microbatches` are violations, among `result_count` results of a worker."""
-        if 2 * len(microbatches) > result_count:
-            item = _Violations(attempt_number, microbatches, result_count)
-            self._open.setdefault(worker_id, []).append(item)
+    def add_results(self, worker_id: int, results: Results) -> None:
+        self._open.append((worker_id, results))
+        if _select_violations(results):
+            self._worker_ids.add(worker_id)
 
     def record_commit(self, attempt_number: int) -> None:
-        self._pop_violations(attempt_number)
-        self._refused_ids.clear()
+        self._refused.clear()
+        self._end_attempt(attempt_number)
 
-    def record_refusal(self, attempt_number: int, tainted: Collection[int]) -> None:
-        for worker_id, item in self._pop_violations(attempt_number):
-            if 2 * len(item.microbatches - set(tainted)) > item.result_count:
-                self._refused_ids.add(worker_id)
+    def record_refusal(self, attempt_number: int, tainted: Container[int]) -> None:
+        """The auditors that reproduced the violations count too, since they may get no share."""
+        ended = [item for item in self._open if item[1].attempt_number <= attempt_number]
+        self._refused -= {(worker_id, results.kind) for worker_id, results in ended}
+        for _, results in ended:
+            for violation in _select_violations(results, tainted):
+                self._refused.update((key, results.kind) for key in violation.list_supporter_ids())
+        self._end_attempt(attempt_number)
 
-    def _pop_violations(self, attempt_number: int) -> list[tuple[int, _Violations]]:
-        """Remove and return those of the attempts up to `attempt_number`."""
-        items = [(key, item) for key, items in self._open.items() for item in items]
-        self._open = {}
-        for worker_id, item in items:
-            if item.attempt_number > attempt_number:
-                self._open.setdefault(worker_id, []).append(item)
-        return [(key, item) for key, item in items if item.attempt_number <= attempt_number]
+    def _end_attempt(self, attempt_number: int) -> None:
+        self._open = [item for item in self._open if item[1].attempt_number > attempt_number]
+        self._worker_ids = {key for key, results in self._open if _select_violations(results)}
+        self._worker_ids.update(worker_id for worker_id, _ in self._refused)
+
+
+def _select_violations(results: Results, tainted: Container[int] = ()) -> list[Violation]:
+    """Return the untainted violations if they are most of `results`, and otherwise none."""
+    violations = [item for key, item in results.violations.items() if key not in tainted]
+    return violations if 2 * len(violations) > results.result_count else []

@@ -69,13 +69,7 @@ class Vote(NamedTuple):
         if count >= quorum.size > rival_count:
             outvoted_ids = frozenset(key for key, item in digests.items() if item != digest)
             return Decision(is_supported and digest == claim, outvoted_ids)
-        is_credible = self._has_non_violator(supporter_ids) or not self._has_non_violator(
-            opponent_ids
-        )
-        return Decision(is_supported and is_credible and len(supporter_ids) > len(opponent_ids))
-
-    def _has_non_violator(self, worker_ids: set[int]) -> bool:
-        return any(key not in self.violator_ids for key in worker_ids)
+        return Decision(is_supported and len(supporter_ids) > len(opponent_ids))
 
     def _rank_credible_digests(self) -> tuple[bytes | None, int, int]:
         """Return the most frequent digest that can blame, its count, and the next highest count."""

@@ -156,7 +156,7 @@ class Abort(StageMessage, frozen=True):
     clean: list[int]
     """The microbatches whose whole path audits have confirmed. Only they may enter a baseline."""
     tainted: list[int]
-    """Of all stages. Their violations make no worker a violator."""
+    """Of the other stages. Their violations make no worker a violator."""
 
 
 class Aborted(Message, frozen=True):

@@ -43,6 +43,11 @@ class Claim:
     def is_violation(self) -> bool:
         return self.flag is not None and self.flag.is_violation
 
+    def list_supporter_ids(self) -> list[int]:
+        """Return the claimant, and the auditors that agree with it."""
+        agreeing_ids = (key for key, item in self.reviews.items() if item.digest == self.digest)
+        return list(dict.fromkeys((self.worker_id, *agreeing_ids)))
+
 
 @dataclass(eq=False, slots=True)
 class Result(Claim):

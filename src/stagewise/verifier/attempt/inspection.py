@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
 
 from torch import Tensor
@@ -11,10 +11,17 @@ from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.hand_offs.observation import Flag, Observation
 from stagewise.detection.uploads.checksum import UploadChecksum
+from stagewise.detection.violators import Results
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.verifier.tasks import StageTasks
-from stagewise.verifier.work_items import NOT_FINITE_FLAG, UploadClaim, WorkItem, list_observations
+from stagewise.verifier.work_items import (
+    NOT_FINITE_FLAG,
+    Claim,
+    UploadClaim,
+    WorkItem,
+    list_observations,
+)
 
 MAX_MAGNITUDES = {Direction.FORWARD: 2.0**48, Direction.BACKWARD: 2.0**24}
 """A larger input gradient could overflow the weight gradients of honest workers at every earlier
@@ -93,20 +100,24 @@ class Inspection:
         """Compare the measured results with the baseline and with each other."""
         observations = list_observations(cohort, direction)
         flags = self.inspector.find_flags(observations, direction is Direction.FORWARD)
-        shares = defaultdict[int, list[WorkItem]](list)
+        shares = defaultdict[int, dict[int, Claim]](dict)
         for work in cohort:
             result = work.results[direction]
+            shares[result.worker_id][work.microbatch] = result
             result.flag = result.flag or flags.get(work.microbatch)
-            shares[result.worker_id].append(work)
-        for worker_id, share in shares.items():
-            violations = [work for work in share if work.results[direction].is_violation]
-            self.record_violations(worker_id, violations, len(share))
+        for worker_id, results in shares.items():
+            self.record_flags(worker_id, direction.name, results)
 
-    def record_violations(
-        self, worker_id: int, work_items: Sequence[WorkItem], result_count: int
-    ) -> None:
-        microbatches, number = {work.microbatch for work in work_items}, self._tasks.attempt.number
-        self._tasks.pool.violators.add_violations(worker_id, number, microbatches, result_count)
+    def record_flags(self, worker_id: int, kind: str, claims: Mapping[int, Claim]) -> None:
+        """Tell `WorkerPool.violators` of a worker's inspected `claims`, by microbatch."""
+        violations = {key: claim for key, claim in claims.items() if claim.is_violation}
+        results = Results(self._tasks.attempt.number, kind, len(claims), violations)
+        self._tasks.pool.violators.add_results(worker_id, results)
+
+    def record_upload_flag(self, upload: UploadClaim) -> None:
+        self.record_flags(
+            upload.worker_id, "upload", {work.microbatch: upload for work in upload.share}
+        )
 
     async def inspect_upload(self, upload: UploadClaim, is_repeated: bool) -> None:
         """Test an upload against the share's hand-offs.
@@ -124,8 +135,7 @@ class Inspection:
 
     async def _flag_upload(self, upload: UploadClaim) -> None:
         upload.flag = await self._tasks.host.run_blocking(self._evaluate_checksum, upload)
-        if upload.is_violation:
-            self.record_violations(upload.worker_id, upload.share, len(upload.share))
+        self.record_upload_flag(upload)
 
     def _copy_tables(self, replica: Tensor, checksum_seed: int) -> None:
         self.inspector.load_sketcher()

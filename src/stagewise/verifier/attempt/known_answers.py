@@ -81,12 +81,16 @@ class KnownLosses:
                 work := await self._request_losses(link)
             ):
                 continue
-            if await self._tasks.hand_off_host.run_blocking(self._are_losses_right, work.output):
+            result = work.results[Direction.FORWARD]
+            if not await self._tasks.hand_off_host.run_blocking(
+                self._are_losses_right, work.output
+            ):
+                result.flag = WRONG_LOSSES_FLAG
+            self._inspection.record_flags(link.worker_id, "known losses", {work.microbatch: result})
+            if result.flag is None:
                 self.right_id = link.worker_id
                 return
             self._wrong_ids.append(link.worker_id)
-            work.results[Direction.FORWARD].flag = WRONG_LOSSES_FLAG
-            self._inspection.record_violations(link.worker_id, [work], 1)
             start_audit(self._auditors, [work], 1)
 
     async def _request_losses(self, link: WorkerLink) -> WorkItem | None:

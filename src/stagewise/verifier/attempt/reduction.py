@@ -71,7 +71,7 @@ class Reduction:
         self._audit_shares(unaudited, auditor_count=1)
 
     async def run_round(self, admitted: list[int]) -> ReduceReport:
-        uploads, auditors = self.uploads, self.auditors
+        uploads = self.uploads
         self.admitted = [self._shares.work_items[index] for index in admitted]
         self.gradient_sum, uploads.is_early = None, False
         self.audit_unused_work(set(self.admitted))
@@ -80,12 +80,12 @@ class Reduction:
         await self._wait_for_verdicts()
         # A review can give a strike or an eviction, after which earlier verdicts need more reviews.
         while uploads.rejected.isdisjoint(self.admitted):
-            request_count = auditors.request_count
+            distrust = self._describe_distrust()
             for check in uploads.list_accepted():
                 uploads.repeat_audit(check)
             self._audit_held_out()
             await self._wait_for_verdicts()
-            is_stable = auditors.request_count == request_count
+            is_stable = self._describe_distrust() == distrust
             if is_stable and uploads.rejected.isdisjoint(self.admitted):
                 if not self._request_missing_audits(asked_ids):
                     break
@@ -114,6 +114,15 @@ class Reduction:
         self.uploads.cancel_uploads()
         self._known_losses.cancel_check()
         self.auditors.cancel_audits()
+
+    def _describe_distrust(self) -> object:
+        """Return a value that changes if a confirmed claim may need further reviews."""
+        claims = [
+            item for work in (*self.admitted, *self._held_out) for item in work.results.values()
+        ]
+        uploads = [check.upload for check in self.uploads.list_accepted()]
+        needs_quorum = self.auditors.needs_quorum
+        return self.auditors.collect_excluded_ids(), set(filter(needs_quorum, (*claims, *uploads)))
 
     def _audit_shares(self, work_items: list[WorkItem], auditor_count: int) -> None:
         """Separate audits spread the work over the auditors."""
@@ -166,10 +175,8 @@ class Reduction:
         return Counter(
             worker_id
             for claim in claims
-            for worker_id, review in claim.reviews.items()
-            if review.digest == claim.digest
-            and worker_id != claim.worker_id
-            and worker_id not in excluded_ids
+            for worker_id in claim.list_supporter_ids()[1:]
+            if worker_id not in excluded_ids
         )
 
     def _list_tainted(self) -> list[int]:

@@ -45,7 +45,7 @@ class ShareCheck:
     async def verify_upload(self) -> Verdict:
         upload = self.upload
         if upload.is_violation:  # It is not finite, and has no payload.
-            self._inspection.record_violations(upload.worker_id, upload.share, len(upload.share))
+            self._inspection.record_upload_flag(upload)
             await self._first_audit
             return self._decide_verdict()
         fetch = asyncio.create_task(self._fetch_payload())

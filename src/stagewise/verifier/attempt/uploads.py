@@ -10,12 +10,14 @@ from collections.abc import Collection, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from stagewise.protocol.base import RequestError
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.share_check import ShareCheck, Verdict
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.pool import NO_WORKER_CAUSE
 from stagewise.verifier.work_items import WorkItem, group_by_worker
 
 # Every worker that redoes a part of a share sends a full-size upload. Each redo in an attempt
@@ -126,6 +128,8 @@ class Uploads:
         share, shares = entry.share, self._shares
         self._entries.remove(entry)
         shares.remove_link(share[0].link)
+        if not shares.active.links and self._auditors.problem:
+            raise RequestError("stalled", f"{NO_WORKER_CAUSE}: {self._auditors.problem}")
         part_count = max(1, min(self._redo_worker_count, len(share), len(shares.active.links)))
         self._redo_worker_count -= 1
         for offset in range(part_count):

@@ -128,14 +128,13 @@ class _Audit:
         upload = self._upload if self._upload in claims else None
         work_items = list({work: None for claim in claims for work in self._open[claim]})
         request = ReviewRequest(
-            self._auditors.tasks,
+            self._auditors,
             link,
             upload.share if upload else work_items,
             upload,
             self._has_changed.set,
         )
         self._requests.append(request)
-        self._auditors.request_count += 1
         for claim in request.pending_claims:
             self._asked_ids[claim].add(link.worker_id)
 

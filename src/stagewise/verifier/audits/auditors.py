@@ -28,7 +28,8 @@ class Auditors:
         self.quorum = tasks.pool.quorum
         """Fixed for the attempt, because later members do not get its weights."""
         self.audit_tasks: list[asyncio.Task[Any]] = []
-        self.request_count = 0
+        self.silent_ids: set[int] = set()
+        """The workers that have left an audit unanswered. They are a last resort."""
         self._outvoted_ids: set[int] = set()
         """Their reviews no longer count, so that one dispute settles all of them."""
         self._forger_ids: set[int] = set()
@@ -136,7 +137,9 @@ class Auditors:
         """Return the candidates of the draw, in order of preference."""
         pool, selector = self._pool, self._pool.selector
         live = pool.list_live_links(self.tasks.replica_hash)
-        prompt = pool.select_prompt_links(live)
+        prompt = [
+            link for link in pool.select_prompt_links(live) if link.worker_id not in self.silent_ids
+        ]
         tiers = [selector.select_reliable_links(prompt), prompt]
         if is_last_resort:
             usable = selector.select_prompt_links(

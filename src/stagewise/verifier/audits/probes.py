@@ -30,7 +30,7 @@ from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import Result, UploadClaim, WorkItem
 
 PROBE_INTERVAL_ATTEMPTS = 8
-"""For a worker that is neither unverified nor on probation."""
+"""For a worker that is neither unverified nor on probation, for each attempt that its probe takes."""
 MAX_LAG_ATTEMPTS = 2
 """If the probe after a strike takes longer, one step waits for it."""
 MAX_PROBE_COUNT = 32
@@ -63,6 +63,8 @@ class Probes:
         """Newest first."""
         self._last_attempt_numbers: dict[int, int] = {}
         """By worker ID, that of its last probe."""
+        self._rest_ends: dict[int, int] = {}
+        """By worker ID, the first attempt of its next periodic probe."""
         self._running_links: dict[WorkerLink, asyncio.Task[None]] = {}
         self._awaited_counts: dict[int, int] = {}
         """By worker ID, its number of strikes when a step last waited for its probe."""
@@ -141,7 +143,9 @@ class Probes:
                 return can_give_strike(detector.get_record(link.worker_id), origin)
             case State.ACTIVE | State.BACKOFF:
                 period_start = number - number % PROBE_INTERVAL_ATTEMPTS
-                is_idle = not self._pool.is_active(link)
+                is_idle = not self._pool.is_active(link) and number >= self._rest_ends.get(
+                    link.worker_id, 0
+                )
                 return is_idle and max(last_number, link.last_admitted_attempt) < period_start
         return False
 
@@ -186,6 +190,8 @@ class Probes:
             context = {"message": "A probe failed", "exception": error}
             asyncio.get_running_loop().call_exception_handler(context)
         del self._running_links[link]
+        duration = self._pool.detector.attempt_number - attempt.id.number
+        self._rest_ends[link.worker_id] = attempt.id.number + PROBE_INTERVAL_ATTEMPTS * duration
         self._has_changed.set()
 
     async def _test_worker(self, link: WorkerLink, probe: _Probe, attempt: _Attempt) -> None:

@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterator, Sequence
 
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import DIGEST_SIZE, Audit, Digests
+from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
-from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import Claim, Review, UploadClaim, WorkItem, collect_operands
 
 
@@ -19,14 +19,15 @@ class ReviewRequest:
 
     def __init__(
         self,
-        tasks: StageTasks,
+        auditors: Auditors,
         link: WorkerLink,
         work_items: Sequence[WorkItem],
         upload: UploadClaim | None,
         on_change: Callable[[], None],
     ) -> None:
         self.link = link
-        self._tasks = tasks
+        self._auditors = auditors
+        self._tasks = tasks = auditors.tasks
         self._origin = tasks.get_origin(link)
         self._on_change = on_change
         self.pending_claims: set[Claim] = set()
@@ -72,6 +73,7 @@ class ReviewRequest:
         if reply is None or not self._tasks.check_sizes(
             self.link, self._origin, [reply.content], expected
         ):
+            self._auditors.silent_ids.add(self.link.worker_id)
             self.cancel()
             return self._on_change()
         self.pending_claims.difference_update(claims)

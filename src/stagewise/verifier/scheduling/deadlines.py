@@ -23,8 +23,8 @@ SHARED_DELAY_RATIO = 4
 """An overloaded verifier or network delays everyone, and some this many times as much."""
 # The wait before a stall is reported. It grows with the time of a pass.
 MIN_STALL_SECONDS, MAX_STALL_SECONDS = 1.0, 3.0
-# A worker that is this many times over its deadline, and at least this long, is unresponsive.
-UNRESPONSIVE_DEADLINE_RATIO = 8
+# A worker that is this many times over its allowed time, and this long, is unresponsive.
+UNRESPONSIVE_RATIO = 13
 MIN_UNRESPONSIVE_SECONDS = 10.0
 # The first samples of a link have no rate to derive a deadline from, and no step waits for them.
 MAX_MEASUREMENT_SECONDS = 120.0
@@ -101,7 +101,8 @@ class Deadlines:
     def _check_deadline(self, link: WorkerLink) -> None:
         self._pool.update_typical_overheads()
         deadline, waited_seconds = self.compute_deadline(link), link.waited_seconds
-        unresponsive_seconds = max(UNRESPONSIVE_DEADLINE_RATIO * deadline, MIN_UNRESPONSIVE_SECONDS)
+        allowed_seconds = link.timing.compute_allowed_seconds(link.pending[0].cost)
+        unresponsive_seconds = max(UNRESPONSIVE_RATIO * allowed_seconds, MIN_UNRESPONSIVE_SECONDS)
         limit = max(unresponsive_seconds, deadline + self._timeout_seconds)
         if not (link.is_measured and link.replica_hashes):
             limit = max(limit, MAX_MEASUREMENT_SECONDS)

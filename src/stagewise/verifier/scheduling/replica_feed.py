@@ -158,7 +158,7 @@ class ReplicaFeed:
     async def _send_replica(self, link: WorkerLink) -> bool:
         """All downloads are of one replica for as long as possible, so that they can resume."""
         replica = self._download = self._download or self._create_download()
-        start = 0
+        start, link.replica_hashes = 0, []  # The last chunk replaces all its replicas.
         if link.declared.download_hash == replica.replica_hash:
             start = min(max(link.declared.download_size, 0), replica.size - 1)
         link.declared = msgspec.structs.replace(link.declared, download_hash=None)

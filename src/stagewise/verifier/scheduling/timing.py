@@ -28,7 +28,7 @@ DEADLINE_RATIO = 1.5
 PEAK_DECAY = 0.8
 SLOWNESS_SAMPLE_COUNT = 5
 SLOWNESS_DECAY = 0.99
-"""In each attempt, because a slow worker gets few requests that could show its recovery."""
+"""In each attempt, for the kinds of request in which no probe shows a slow worker's recovery."""
 # Under overlapped steps, nearly every request waits behind another.
 LATENCY_SAMPLE_COUNT, UNQUEUED_FRACTION = 128, 1 / 32
 DOWNLINK_SAMPLE_COUNT = 3
@@ -179,7 +179,10 @@ class LinkTiming:
         self._sampled_kinds.clear()
         self._hand_off_seconds_sum *= PEAK_DECAY
         self._hand_off_count *= PEAK_DECAY
-        self._slowness = {kind: SLOWNESS_DECAY * item for kind, item in self._slowness.items()}
+        self._slowness = {
+            kind: item if kind in SHARE_KINDS else SLOWNESS_DECAY * item
+            for kind, item in self._slowness.items()
+        }
 
     def record_download(self, size: int, start_time: float, was_queued: bool = False) -> None:
         """Record bytes that were sent without a pause, behind other requests if `was_queued`."""
