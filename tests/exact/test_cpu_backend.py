@@ -35,6 +35,7 @@ def test_operation_matches_the_reference(operation):
 @pytest.mark.parametrize("operation", OPERATIONS)
 def test_thread_count_changes_no_result(operation, monkeypatch):
     monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 1)
+    monkeypatch.setattr("stagewise.exact.cpu.backend._MAX_SINGLE_CALL_PRODUCTS", 0)
     for seed, thread_count in enumerate([2, 3, 5, 16] * 2, 30):
         monkeypatch.setattr(parallel, "_task_thread_count", thread_count)
         assert_matches_reference(BACKEND, operation, draw_case(seed))

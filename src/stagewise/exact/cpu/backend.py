@@ -3,7 +3,6 @@
 Arrays are NumPy's, which cost less to create than tensors.
 """
 
-from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -18,13 +17,15 @@ from stagewise.exact.cpu.matrices import allocate_aligned, allocate_matrix
 from stagewise.exact.cpu.quantization import get_panels_shape
 from stagewise.exact.primitives import ENERGY_BITS
 from stagewise.exact.reference_attention import compute_score_factors
-from stagewise.numerics.parallel import map_index_ranges, map_row_ranges
+from stagewise.numerics.parallel import PARALLEL_MIN_ELEMENTS, map_index_ranges, map_row_ranges
 from stagewise.numerics.vectors import LANE_COUNT
 
 # Kernels take these in place of None, which would compile each of them twice.
 _NO_VECTOR, _NO_ROWS = np.empty(0, np.float32), np.empty((0, 0), np.float32)
 _PRODUCTS_PER_ELEMENT = 32
 """This many multiplications take as long as an elementwise operation on one element."""
+_MAX_SINGLE_CALL_PRODUCTS = _PRODUCTS_PER_ELEMENT * PARALLEL_MIN_ELEMENTS
+"""A smaller product has one thread, so one call can both quantize and multiply."""
 
 
 class _PackedMatrix(NamedTuple):
@@ -68,7 +69,7 @@ class CpuBackend:
 
     def prepare_matrix(self, matrix: np.ndarray) -> _PackedMatrix:
         output_size, input_size = matrix.shape
-        row_panels = _quantize_rows(matrix, _NO_VECTOR, ENERGY_BITS, allocate_aligned)
+        row_panels = _quantize_rows(matrix, _NO_VECTOR, ENERGY_BITS)
         column_panels = allocate_aligned(*get_panels_shape(1, input_size, output_size))
         energies = allocate_matrix(len(column_panels), LANE_COUNT)
         kernel = partial(
@@ -86,9 +87,8 @@ class CpuBackend:
     ) -> np.ndarray:
         output_size, input_size = matrix.shape
         _check_shape("inputs", inputs, len(inputs), input_size)
-        left = _quantize_rows(inputs, _NO_VECTOR, ENERGY_BITS)
-        return _multiply_panels(
-            left, matrix.row_panels, (len(inputs), output_size), input_size, residual
+        return _multiply_rows(
+            inputs, _NO_VECTOR, ENERGY_BITS, matrix.row_panels, output_size, residual
         )
 
     def run_linear_backward(
@@ -96,10 +96,8 @@ class CpuBackend:
     ) -> np.ndarray:
         output_size, input_size = matrix.shape
         _check_shape("gradient", gradient, len(gradient), output_size)
-        left = _quantize_rows(gradient, matrix.relative_steps, matrix.gradient_energy_bits)
-        return _multiply_panels(
-            left, matrix.column_panels, (len(gradient), input_size), output_size, residual
-        )
+        quantizer = matrix.relative_steps, matrix.gradient_energy_bits
+        return _multiply_rows(gradient, *quantizer, matrix.column_panels, input_size, residual)
 
     def add_matrix_gradient(
         self, total: np.ndarray, gradient: np.ndarray, inputs: np.ndarray, sequence_count: int
@@ -107,6 +105,9 @@ class CpuBackend:
         token_count = len(inputs) // sequence_count
         _check_shape("gradient", gradient, sequence_count * token_count, len(total))
         _check_shape("inputs", inputs, len(gradient), total.shape[1])
+        if total.size * len(inputs) < _MAX_SINGLE_CALL_PRODUCTS:
+            products.add_column_products(total, _NO_ROWS, gradient, inputs, sequence_count)
+            return
         left = _quantize_columns(gradient, sequence_count)
         right = _quantize_columns(inputs, sequence_count)
         _compute_products(total, _NO_ROWS, left, right, token_count, sequence_count, True)
@@ -221,14 +222,9 @@ def _check_residual(residual: np.ndarray | None, shape: tuple[int, ...]) -> np.n
     return residual
 
 
-def _quantize_rows(
-    values: np.ndarray,
-    factors: np.ndarray,
-    energy_bits: int,
-    allocate_panels: Callable[[int, int], np.ndarray] = allocate_matrix,
-) -> np.ndarray:
+def _quantize_rows(values: np.ndarray, factors: np.ndarray, energy_bits: int) -> np.ndarray:
     row_count, width = values.shape
-    panels = allocate_panels(*get_panels_shape(1, row_count, width))
+    panels = allocate_aligned(*get_panels_shape(1, row_count, width))
     kernel = partial(quantization.quantize_row_range, panels, values, factors, energy_bits)
     map_index_ranges(kernel, row_count, width, LANE_COUNT)
     return panels
@@ -236,7 +232,7 @@ def _quantize_rows(
 
 def _quantize_columns(values: np.ndarray, sequence_count: int) -> np.ndarray:
     row_count, width = values.shape
-    panels = allocate_matrix(*get_panels_shape(sequence_count, width, row_count // sequence_count))
+    panels = allocate_aligned(*get_panels_shape(sequence_count, width, row_count // sequence_count))
     kernel = partial(quantization.quantize_column_range, panels, values, sequence_count)
     map_index_ranges(kernel, width, row_count, LANE_COUNT)
     return panels
@@ -257,15 +253,21 @@ def _compute_products(
     map_index_ranges(kernel, output.shape[1], column_cost, products.BLOCK_WIDTH)
 
 
-def _multiply_panels(
-    left: np.ndarray,
+def _multiply_rows(
+    values: np.ndarray,
+    factors: np.ndarray,
+    energy_bits: int,
     right: np.ndarray,
-    shape: tuple[int, int],
-    term_count: int,
+    column_count: int,
     residual: np.ndarray | None,
 ) -> np.ndarray:
-    output, addend = allocate_matrix(*shape), _check_residual(residual, shape)
-    _compute_products(output, addend, left, right, term_count, 1, residual is not None)
+    output = allocate_matrix(len(values), column_count)
+    addend = _check_residual(residual, output.shape)
+    if values.size * column_count < _MAX_SINGLE_CALL_PRODUCTS:
+        products.multiply_rows(output, addend, values, factors, energy_bits, right)
+    else:
+        left = _quantize_rows(values, factors, energy_bits)
+        _compute_products(output, addend, left, right, values.shape[1], 1, residual is not None)
     return output
 
 

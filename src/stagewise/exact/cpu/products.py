@@ -18,7 +18,12 @@ from stagewise.exact.cpu.matrices import (
     view_array,
 )
 from stagewise.exact.cpu.primitives import add_to_wide_sum, flush_small, round_wide_sum
-from stagewise.exact.cpu.quantization import SEGMENT_PAIR_COUNT
+from stagewise.exact.cpu.quantization import (
+    SEGMENT_PAIR_COUNT,
+    get_panels_shape,
+    quantize_column_range,
+    quantize_row_range,
+)
 from stagewise.exact.cpu.tiles import (
     ACCUMULATE,
     ASSIGN,
@@ -181,3 +186,39 @@ def multiply_column_range(
                     block, left_panels, right_panels, term_count, accumulates, view_array(sums)
                 )
     keep_alive(sums)
+
+
+@compile_kernel()
+def multiply_rows(
+    output: np.ndarray,
+    residual: np.ndarray,
+    values: np.ndarray,
+    factors: np.ndarray,
+    energy_bits: int,
+    right: np.ndarray,
+) -> None:
+    """Run `quantize_row_range` and `multiply_column_range` on their whole operands."""
+    row_count, term_count = values.shape
+    left = allocate_padded(*get_panels_shape(1, row_count, term_count))
+    # numba would compile the callees again for constant arguments.
+    start, count, accumulates = np.intp(0), np.intp(1), len(residual) > 0
+    quantize_row_range(left, values, factors, energy_bits, start, row_count)
+    multiply_column_range(
+        output, residual, left, right, term_count, count, accumulates, start, output.shape[1]
+    )
+
+
+@compile_kernel()
+def add_column_products(
+    total: np.ndarray, residual: np.ndarray, gradient: np.ndarray, inputs: np.ndarray, count: int
+) -> None:
+    """Run `quantize_column_range` and `multiply_column_range` on all `count` sequences."""
+    (row_count, column_count), token_count = total.shape, len(inputs) // count
+    left = allocate_padded(*get_panels_shape(count, row_count, token_count))
+    right = allocate_padded(*get_panels_shape(count, column_count, token_count))
+    start, accumulates = np.intp(0), np.bool_(True)
+    quantize_column_range(left, gradient, count, start, row_count)
+    quantize_column_range(right, inputs, count, start, column_count)
+    multiply_column_range(
+        total, residual, left, right, token_count, count, accumulates, start, column_count
+    )
