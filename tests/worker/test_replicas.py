@@ -27,10 +27,11 @@ from stagewise.protocol.worker import (
 from stagewise.worker import replicas
 from stagewise.worker.costs import PassCounter
 from stagewise.worker.engine import Engine
-from stagewise.worker.memory import estimate_cache_bytes
+from stagewise.worker.memory import estimate_cache_bytes, estimate_cpu_spare_bytes
 
 LAYOUT = create_layout(ModelConfig(sequence_length=8, intermediate_size=401), 1)
 CODEC = ReplicaCodec(LAYOUT, CompressionConfig().weights)
+MIN_SPARE_BYTES = estimate_cpu_spare_bytes(LAYOUT, usable_bytes=0)
 
 
 def create_store():
@@ -67,7 +68,7 @@ def run_overlapping_attempts(versions, spare_bytes=0, strike_count=0):
 
 
 @pytest.mark.parametrize("strike_count", [0, 1])
-@pytest.mark.parametrize("spare_bytes", [0, 2**30])
+@pytest.mark.parametrize("spare_bytes", [MIN_SPARE_BYTES, 2**30])
 def test_large_stage_gives_the_same_results_within_its_memory(
     monkeypatch, spare_bytes, strike_count
 ):
@@ -111,10 +112,11 @@ def test_large_stage_gives_the_same_results_within_its_memory(
     monkeypatch.setattr(replicas, "MIN_LARGE_REPLICA_BYTES", 0)
     monkeypatch.setattr("stagewise.model.executor.MAX_SAVED_BYTES", 0)
     assert list(run_overlapping_attempts(versions, spare_bytes, strike_count)) == expected
-    if spare_bytes:
+    if spare_bytes > MIN_SPARE_BYTES:
         assert len(preparations) == len(versions) * (1 + strike_count)
     else:
-        assert max(used_bytes) == 4 * LAYOUT.parameter_count + estimate_cache_bytes(LAYOUT, 0)
+        cache_bytes = estimate_cache_bytes(LAYOUT, 0) + spare_bytes
+        assert max(used_bytes) == 4 * LAYOUT.parameter_count + cache_bytes
 
 
 def test_each_retained_replica_is_rebuilt_from_two_whole_tensors():

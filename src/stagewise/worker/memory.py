@@ -11,8 +11,9 @@ from stagewise.model.memory import (
 
 MAX_GRADIENT_COUNT = 2
 """The number of partial sums that the device holds. The others wait on the CPU."""
-MIN_PREPARED_COUNT = 2
-"""The versions of a large stage's weights that the device holds prepared, beside those sums."""
+MIN_PREPARED_COUNT = 1
+"""The versions of a large stage's weights that the device holds prepared beside those sums.
+With spare memory it holds more, and prepares each only once."""
 HOST_BYTES_PER_PARAMETER = 16
 """In float32: the replica that is hashed, and three more partial sums."""
 
