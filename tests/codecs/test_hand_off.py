@@ -5,7 +5,7 @@ import torch
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.hand_off import HandOffCodec
 
-NAMES = ("float32", "bfloat16", "int8")
+NAMES = ("float32", "bfloat16", "int8", "int7", "int6")
 
 
 def create_tensors(token_count=32, hidden_size=256):
@@ -38,6 +38,22 @@ def test_massive_activations_do_not_add_noise_to_their_neighbours():
     assert (round_trip("int8", tensors) - tensors).abs().max() < 0.02
 
 
+@pytest.mark.parametrize("name", ["int7", "int6"])
+def test_update_of_a_fifth_of_a_step_survives_rounding(name):
+    inputs = round_trip(name, create_tensors(128, 576))
+    updates = 0.7 * HandOffCodec(name, 1, 1).relative_error * inputs.roll(1, 0)
+    decoded = round_trip(name, inputs + updates) - inputs
+    assert (decoded * updates).sum() / updates.square().sum() == pytest.approx(1, abs=0.08)
+
+
+@pytest.mark.parametrize("name", ["int7", "int6"])
+def test_dithering_has_no_offset_and_no_shrinkage(name):
+    tensors = create_tensors(512, 576).abs()
+    errors = round_trip(name, tensors) - tensors
+    assert errors.mean().abs() < 2e-4
+    assert (errors * tensors).mean().abs() < 2e-4
+
+
 def test_rounding_has_no_offset_and_no_shrinkage():
     tensors = create_tensors(128, 576).abs()
     errors = round_trip("int8", tensors) - tensors
@@ -49,7 +65,9 @@ def test_rounding_has_no_offset_and_no_shrinkage():
 def test_zeros_stay_zeros(name):
     tensors = create_tensors()
     tensors[0] = 0
-    tensors[1, :, ::3] = 0
+    tensors[2, ::3] = 0
+    if name not in ("int7", "int6"):
+        tensors[1, :, ::3] = 0
     assert not round_trip(name, tensors)[tensors == 0].any()
 
 
@@ -88,7 +106,7 @@ def test_empty_batch_round_trips(name):
     assert round_trip(name, torch.empty(0, 4, 8)).shape == (0, 4, 8)
 
 
-@pytest.mark.parametrize("name", ["float32", "bfloat16", "int8"])
+@pytest.mark.parametrize("name", NAMES)
 @pytest.mark.parametrize("count", [1, 64])
 @pytest.mark.parametrize("value", [0.0, 1.7e38, -1.7e38, 1.71e38, -3.38e38, 3.4e38])
 def test_payload_is_empty_or_decodes_to_finite_values(name, count, value):
@@ -96,7 +114,7 @@ def test_payload_is_empty_or_decodes_to_finite_values(name, count, value):
     tensors = torch.linspace(-1, 1, 256).view(1, 4, 64)
     tensors[0, 2, :count] = value
     payloads = codec.encode(tensors)
-    limit = {"float32": 3.5e38, "bfloat16": 3.39e38, "int8": 2**127}[name]
+    limit = {"float32": 3.5e38, "bfloat16": 3.39e38}.get(name, 2**127)
     if abs(value) < limit:
         assert codec.measure_magnitude(payloads[0]) == codec.decode(payloads).abs().max() < np.inf
     else:

@@ -1,18 +1,19 @@
 """The lossless compression of results."""
 
+import contextlib
 import random
-import zlib
 
 import pytest
 import torch
+import zstandard
 
 from stagewise.codecs.errors import CodecError
-from stagewise.codecs.hand_off import HandOffCodec
-from stagewise.codecs.residual import RAW_DEFLATE, ResidualCodec
+from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec
+from stagewise.codecs.residual import ResidualCodec
 
 SHAPE = (32, 256)
 HAND_OFF = HandOffCodec("int8", *SHAPE)
-CODEC = ResidualCodec(HAND_OFF.record_type)
+CODEC = ResidualCodec(HAND_OFF.format)
 
 
 def create_payloads(update_size: float, scale: float = 1.0) -> tuple[list[bytes], list[bytes]]:
@@ -53,7 +54,7 @@ def test_arbitrary_and_declined_payloads_are_restored():
 def test_malformed_replies_are_refused():
     outputs, inputs = create_payloads(0.1)
     valid = CODEC.compress(outputs, inputs)[0]
-    short, huge = (zlib.compress(bytes(size), wbits=RAW_DEFLATE) for size in (100, 10**7))
+    short, huge = (zstandard.compress(bytes(size)) for size in (100, 10**7))
     for payloads in ([], [valid, valid], [valid[:-1]], [valid + b"0"], [short], [huge], [b"\xff"]):
         with pytest.raises(CodecError):
             CODEC.decompress(payloads, inputs[:1])
@@ -61,16 +62,45 @@ def test_malformed_replies_are_refused():
 
 def test_stream_padded_with_empty_blocks_is_refused():
     outputs, inputs = create_payloads(0.1)
-    empty_stored_block = b"\x00\x00\x00\xff\xff"
-    padded = empty_stored_block * HAND_OFF.payload_size + CODEC.compress(outputs, inputs)[0]
-    assert len(zlib.decompress(padded, RAW_DEFLATE)) == HAND_OFF.payload_size
+    [valid], empty_block = CODEC.compress(outputs[:1], inputs[:1]), bytes(3)
+    start = zstandard.frame_header_size(valid)
+    padded = valid[:start] + empty_block * HAND_OFF.payload_size + valid[start:]
+    assert len(zstandard.decompress(padded)) == HAND_OFF.payload_size
     with pytest.raises(CodecError, match="bytes, above"):
         CODEC.decompress([padded], inputs[:1])
 
 
 @pytest.mark.parametrize("shape", [(1, 2), (3, 6), (7, 34), (512, 256)])
-def test_incompressible_payload_is_within_the_size_limit(shape):
-    hand_off, generator = HandOffCodec("int8", *shape), random.Random(0)
-    codec = ResidualCodec(hand_off.record_type)
+@pytest.mark.parametrize("name", BIT_COUNTS)
+def test_incompressible_payload_is_within_the_size_limit(shape, name):
+    hand_off, generator = HandOffCodec(name, *shape), random.Random(0)
+    codec = ResidualCodec(hand_off.format)
     payloads, references = ([generator.randbytes(hand_off.payload_size)] for _ in range(2))
-    assert codec.decompress(codec.compress(payloads, references), references) == payloads
+    restored = codec.decompress(codec.compress(payloads, references), references)
+    # Only the padding of a narrow payload can differ.
+    actual, expected = hand_off.view_payloads(restored + payloads).payloads
+    assert actual.tobytes() == expected.tobytes()
+    assert restored == payloads or (name != "int8" and shape[0] * shape[1] % 8)
+
+
+def test_each_omitted_bit_saves_one_bit_after_compression():
+    inputs, updates = torch.randn(2, 1, *SHAPE, generator=torch.Generator().manual_seed(0))
+    for name, bit_count in BIT_COUNTS.items():
+        hand_off = HandOffCodec(name, *SHAPE)
+        codec, references = ResidualCodec(hand_off.format), hand_off.encode(inputs)
+        compressed = codec.compress(outputs := hand_off.encode(inputs + 0.2 * updates), references)
+        assert 8 * len(compressed[0]) / inputs.numel() < bit_count - 1.9
+        assert codec.decompress(compressed, references) == outputs
+
+
+@pytest.mark.parametrize("name", BIT_COUNTS)
+def test_damaged_frame_gives_a_payload_or_a_codec_error(name):
+    hand_off, generator = HandOffCodec(name, 4, 64), random.Random(0)
+    codec = ResidualCodec(hand_off.format)
+    references = hand_off.encode(torch.linspace(-1, 1, 256).view(1, 4, 64))
+    [valid] = codec.compress(references, references)
+    for index in range(20 * len(valid)):
+        damaged = bytearray(valid)
+        damaged[index % len(valid)] = generator.randrange(256)
+        with contextlib.suppress(CodecError):
+            assert len(codec.decompress([bytes(damaged)], references)[0]) == hand_off.payload_size

@@ -8,7 +8,7 @@ from torch import Tensor
 from torch.nn.functional import normalize
 
 from stagewise.adversaries.base import Adversary, AttackContext, ReviewerMode
-from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec
 
 MAX_RELATIVE_DISTANCE = 0.02
 """Between the activations of two equal tokens, after quantization."""
@@ -47,9 +47,12 @@ class FramingGradients(Adversary):
 
     def edit_input_gradient(self, payloads: list[bytes], context: AttackContext) -> list[bytes]:
         model = context.layout.model
-        codec = HandOffCodec("int8", model.sequence_length, model.hidden_size)
-        is_int8 = all(len(payload) == codec.payload_size for payload in payloads)
-        if context.attempt_number not in self._attempt_numbers or not is_int8:
+        codecs = (
+            HandOffCodec(name, model.sequence_length, model.hidden_size) for name in BIT_COUNTS
+        )
+        sizes = set(map(len, payloads))
+        codec = next((item for item in codecs if sizes == {item.payload_size}), None)
+        if context.attempt_number not in self._attempt_numbers or codec is None:
             return payloads
         records = np.frombuffer(bytearray().join(payloads), codec.record_type)
         indices, values = records["outlier_indices"], records["outlier_values"]

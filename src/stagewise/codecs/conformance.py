@@ -26,6 +26,8 @@ EXPECTED_HASHES = {
     ("hand_off", "float32"): "734b03e216ef69d6",
     ("hand_off", "bfloat16"): "5328d23e0298d644",
     ("hand_off", "int8"): "ef48bf1abfbbe494",
+    ("hand_off", "int7"): "8c6ffa59a396d7b8",
+    ("hand_off", "int6"): "c0795f83a67742ca",
     ("weight_gradient", "float32"): "f38501efb0dde0c2",
     ("weight_gradient", "bfloat16"): "2dd294462264fc9f",
     ("weight_gradient", "int8"): "ffa1f2832abb4ec2",

@@ -4,6 +4,7 @@
 rounds the others to the nearest level, with a bfloat16 scale for each block of up to 64 channels.
 Pretrained models have a few activations that are thousands of times the median. Inside a block,
 one of them would round all its neighbours to zero. See journal/hand-off-codec.md.
+`int7` and `int6` omit the low bits of each level: see `codecs.narrowing`.
 """
 
 from collections.abc import Sequence
@@ -22,13 +23,16 @@ from stagewise.codecs.float_encoder import (
     encode_floats_with_torch,
 )
 from stagewise.codecs.floats import CPU_DEVICE, FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, widen_bfloat16
+from stagewise.codecs.hand_off_format import RecordFormat
 from stagewise.codecs.hand_off_kernels import MAX_BLOCK_SIZE, EncodedHandOffs
 
 HandOffs = Tensor | EncodedHandOffs
 """A batch, decoded or not. Token IDs and losses are always tensors."""
 
 ELEMENTS_PER_OUTLIER = 256
-INT8_RELATIVE_ERROR = 0.74 / definition.MAX_LEVEL
+MAX_LEVEL_MAGNITUDE = 128
+BIT_COUNTS = {"int8": 8, "int7": 7, "int6": 6}
+RELATIVE_ERRORS = {**FLOAT_RELATIVE_ERRORS, "int8": 0.74 / 127, "int7": 0.0117, "int6": 0.0237}
 
 
 class HandOffCodec:
@@ -41,25 +45,18 @@ class HandOffCodec:
         self.name = name
         self._shape = (token_count, hidden_size)
         self._element_count = token_count * hidden_size
+        if name not in RELATIVE_ERRORS:
+            raise ValueError(f"unknown hand-off codec {name!r}")
+        self.relative_error = RELATIVE_ERRORS[name]
         if name in FLOAT_TYPES:
-            self.relative_error = FLOAT_RELATIVE_ERRORS[name]
             self.payload_size = self._element_count * FLOAT_TYPES[name].itemsize
             return
-        if name != "int8":
-            raise ValueError(f"unknown hand-off codec {name!r}")
         block_size = select_block_size(hidden_size, MAX_BLOCK_SIZE)
-        block_count = self._element_count // block_size
-        self._block_shape = (block_count, block_size)
+        self._block_shape = (self._element_count // block_size, block_size)
         self._outlier_count = max(self._element_count // ELEMENTS_PER_OUTLIER, 1)
-        self.record_type = np.dtype(
-            [
-                ("outlier_indices", "<u4", (self._outlier_count,)),
-                ("outlier_values", "<f4", (self._outlier_count,)),
-                ("scales", "<u2", (block_count,)),
-                ("levels", "i1", self._block_shape),
-            ]
-        )
-        self.relative_error = INT8_RELATIVE_ERROR
+        self.format = RecordFormat(self._block_shape, self._outlier_count, BIT_COUNTS[name])
+        self.record_type = self.format.payload_type
+        """The fields of a payload."""
         self.payload_size = self.record_type.itemsize
 
     def encode(self, tensors: Tensor) -> list[bytes]:
@@ -77,10 +74,12 @@ class HandOffCodec:
         values = np.ascontiguousarray(tensors.numpy(force=tensors.requires_grad))
         if self.name in FLOAT_TYPES:
             return encode_floats_with_kernel(values.reshape(batch_size, -1), self.name)
-        record = np.empty((), self.record_type)
-        fields = [record[name] for name in self.record_type.names or ()]
+        record, max_level = np.empty(1, self.format.record_type), self.format.max_level
+        fields = [record[name][0] for name in record.dtype.names or ()]
         return [
-            record.tobytes() if kernels.encode_int8(blocks, *fields) else b""
+            self.format.narrow_record(record.view(np.uint8))
+            if kernels.encode_record(blocks, max_level, *fields)
+            else b""
             for blocks in values.reshape(-1, *self._block_shape)
         ]
 
@@ -89,20 +88,16 @@ class HandOffCodec:
         rows = tensors.detach().float().contiguous().flatten(1)
         if self.name in FLOAT_TYPES:
             return encode_floats_with_torch(rows, self.name)
-        block_size = self._block_shape[1]
-        return download_payloads(*definition.encode_int8(rows, block_size, self._outlier_count))
+        return download_payloads(*definition.encode_rows(rows, self.format))
 
     def view_payloads(self, payloads: Sequence[bytes]) -> EncodedHandOffs:
         """Accept any payloads of `payload_size` bytes. A single one is usually not copied."""
-        self._check_sizes(payloads)
-        data = np.frombuffer(payloads[0] if len(payloads) == 1 else b"".join(payloads), np.uint8)
-        data = data.reshape(-1, self.payload_size)
+        data = self._stack_payloads(payloads)
         if self.name in FLOAT_TYPES:
             return EncodedHandOffs(
                 _make_read_only(data), *self._shape, FLOAT_TYPES[self.name].itemsize
             )
-        if not kernels.are_outliers_ordered(data, self._outlier_count, self._element_count):
-            data = self._sort_outliers(data)
+        data = self._sort_outliers(self.format.widen_payloads(data))
         block_size = self._block_shape[1]
         return EncodedHandOffs(
             _make_read_only(data), *self._shape, 1, block_size, self._outlier_count
@@ -122,9 +117,11 @@ class HandOffCodec:
         """The definition of `decode`, for any device."""
         if not payloads:
             return torch.empty(0, *self._shape, device=device)
-        data = torch.tensor(self.view_payloads(payloads).payloads, device=device)
-        if self.name == "int8":
-            data = definition.decode_int8(data, self._block_shape, self._outlier_count)
+        data = torch.tensor(stacked := self._stack_payloads(payloads), device=device)
+        if self.name in BIT_COUNTS:
+            fields = self._sort_outliers(stacked[:, : 8 * self._outlier_count].copy())
+            outliers = torch.from_numpy(fields.view(np.int32)).unflatten(1, (2, -1)).to(device)
+            data = definition.decode_rows(data, outliers, self.format)
         elif self.name == "bfloat16":
             data = widen_bfloat16(data)
         return data.view(torch.float32).view(-1, *self._shape)
@@ -139,12 +136,11 @@ class HandOffCodec:
             size = len(data) if self.name == "float32" else 0
             return kernels.find_max_magnitude(data[:size], data[size:], 1)
         outlier_values = data[4 * self._outlier_count : 8 * self._outlier_count]
-        scales = data[8 * self._outlier_count : -self._element_count]
+        scales = data[8 * self._outlier_count : self.format.header_size]
         largest_outlier = kernels.find_max_magnitude(outlier_values, data[:0], 1)
         indices = data[: 4 * self._outlier_count].view("<u4")
         if (
-            kernels.find_max_magnitude(data[:0], scales, definition.MAX_LEVEL + 1)
-            <= largest_outlier
+            kernels.find_max_magnitude(data[:0], scales, MAX_LEVEL_MAGNITUDE) <= largest_outlier
             and indices[-1] < self._element_count
             and (indices[:-1] < indices[1:]).all()
         ):
@@ -155,19 +151,25 @@ class HandOffCodec:
         for size in set(map(len, payloads)):
             check_payload_size(f"the {self.name} hand-off", size, self.payload_size)
 
+    def _stack_payloads(self, payloads: Sequence[bytes]) -> np.ndarray:
+        self._check_sizes(payloads)
+        data = np.frombuffer(payloads[0] if len(payloads) == 1 else b"".join(payloads), np.uint8)
+        return data.reshape(-1, self.payload_size)
+
     def _sort_outliers(self, data: np.ndarray) -> np.ndarray:
-        """Return a copy with sorted outliers. Indices wrap around.
+        """Return `data`, or a copy if its rows' outliers must be sorted. Indices wrap around.
 
         All duplicates get the value of the last one, so the order of their stores does not matter.
         """
-        records = data.copy().view(self.record_type)
-        for (record,) in records:
-            indices = record["outlier_indices"] % self._element_count
+        if kernels.are_outliers_ordered(data, self._outlier_count, self._element_count):
+            return data
+        for row in (data := data.copy()):
+            indices, values = row[: 8 * self._outlier_count].view("<u4").reshape(2, -1)
+            indices %= self._element_count
             order = indices.argsort(kind="stable")
-            record["outlier_indices"] = indices = indices[order]
-            last_duplicates = order[indices.searchsorted(indices, "right") - 1]
-            record["outlier_values"] = record["outlier_values"][last_duplicates]
-        return records.view(np.uint8)
+            indices[:] = indices[order]
+            values[:] = values[order[indices.searchsorted(indices, "right") - 1]]
+        return data
 
 
 def view_hand_offs(hand_offs: HandOffs | np.ndarray) -> EncodedHandOffs:

@@ -8,7 +8,7 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 
 from stagewise.codecs.floats import INFINITY_BITS, MAGNITUDE_MASK, MIN_NORMAL_BITS, QUIET_NAN_BITS
 from stagewise.codecs.hand_off_definition import (
-    INVERSE_MAX_LEVEL,
+    FRACTION_BITS,
     MIN_MAGNITUDE_BITS,
     OVERFLOW_BITS,
 )
@@ -115,35 +115,48 @@ def _find_outliers(codes: np.ndarray, maxima: np.ndarray, indices: np.ndarray) -
             outlier += 1
 
 
-@compile_kernel(types.void(create_input_type(float32, 2), uint16[::1], int8[:, ::1]))
-def _quantize_blocks(blocks: np.ndarray, scales: np.ndarray, levels: np.ndarray) -> None:
+@compile_kernel(types.void(create_input_type(float32, 2), types.intp, uint16[::1], int8[:, ::1]))
+def _quantize_blocks(
+    blocks: np.ndarray, max_level: int, scales: np.ndarray, levels: np.ndarray
+) -> None:
     maxima = find_block_maxima(blocks)
+    inverse_level, shift = np.float32(1 / max_level), FRACTION_BITS * (max_level < 127)
     patterns, factors = maxima.view(np.int32), np.empty_like(maxima)
     for block in range(len(blocks)):
-        code = np.int32(np.float32(maxima[block] * INVERSE_MAX_LEVEL).view(np.int32) + 0xFFFF >> 16)
+        code = np.int32(np.float32(maxima[block] * inverse_level).view(np.int32) + 0xFFFF >> 16)
         factor = np.float32(1) / np.int32(code << 16).view(np.float32)
         is_zero = patterns[block] < MIN_MAGNITUDE_BITS
         scales[block] = 0 if is_zero else code
         factors[block] = np.float32(0) if is_zero else factor
     for block in range(len(blocks)):
-        factor = factors[block]
+        factor, unit = factors[block], np.float32(1 << shift)
         for column in range(blocks.shape[1]):
-            levels[block, column] = np.int32(np.rint(blocks[block, column] * factor))
+            quotient = np.int32(np.rint(blocks[block, column] * factor * unit))
+            levels[block, column] = quotient >> FRACTION_BITS if shift else quotient
 
 
 @compile_kernel(
     types.boolean(
-        create_input_type(float32, 2), uint32[::1], float32[::1], uint16[::1], int8[:, ::1]
+        create_input_type(float32, 2),
+        types.intp,
+        uint32[::1],
+        float32[::1],
+        uint16[::1],
+        int8[:, ::1],
     )
 )
-def encode_int8(
+def encode_record(
     blocks: np.ndarray,
+    max_level: int,
     outlier_indices: np.ndarray,
     outlier_values: np.ndarray,
     scales: np.ndarray,
     levels: np.ndarray,
 ) -> bool:
-    """Fill one record from `blocks` [block count, block size], and return whether it is finite."""
+    """Fill one record from `blocks` [block count, block size], and return whether it is finite.
+
+    If `max_level` is below 127, the levels are rounded down, for `narrow_record`.
+    """
     (block_count, block_size), maxima = blocks.shape, find_block_maxima(blocks).view(np.int32)
     if _find_max_magnitude(maxima) >= OVERFLOW_BITS:
         return False
@@ -160,7 +173,7 @@ def encode_int8(
             offset = outlier_indices[outlier] - start
             outlier_values[outlier], values[offset] = values[offset], 0
             outlier += 1
-        _quantize_blocks(tile, scales[first:], levels[first:])
+        _quantize_blocks(tile, max_level, scales[first:], levels[first:])
     return True
 
 

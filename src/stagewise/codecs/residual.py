@@ -1,23 +1,27 @@
-"""Lossless compression of an `int8` hand-off, for a receiver that has the stage's input.
+"""Lossless compression of an integer hand-off, for a receiver that has the stage's input.
 
 A stage adds a small update to its input, so the input's levels predict the output's, and the
 difference has a short Huffman code. The same holds for the two gradients. The prediction uses
 integers only, so every processor restores the same bytes. See journal/residual-coding.md.
 """
 
-import zlib
 from collections.abc import Sequence
 
 import numpy as np
+import zstandard
 from numba import types
 
 from stagewise.codecs.errors import CodecError, check_payload_size
+from stagewise.codecs.hand_off_format import RecordFormat
 from stagewise.jit import compile_kernel, create_input_type
 
 RATIO_BITS = 8
 MAX_RATIO_SHIFT = 14
 MANTISSA_BITS = 7
-RAW_DEFLATE = -15
+COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters(
+    strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7
+)
+"""Matches in residuals are accidents that cost time and bytes, so these find as few as possible."""
 MAX_STREAM_OVERHEAD_BYTES = 64
 
 
@@ -43,12 +47,11 @@ def _add_predicted_levels(
 
 
 class ResidualCodec:
-    """Converts payloads with the layout `record_type`. Instances are immutable and thread-safe."""
+    """Converts payloads of `record_format`. Instances are immutable and thread-safe."""
 
-    def __init__(self, record_type: np.dtype) -> None:
-        self._record_type = record_type
-        self._header_size = record_type.itemsize - record_type["levels"].itemsize
-        self._block_count = record_type["scales"].shape[0]
+    def __init__(self, record_format: RecordFormat) -> None:
+        self._format, self._header_size = record_format, record_format.header_size
+        self._step = 256 >> record_format.bit_count
 
     def compress(self, payloads: Sequence[bytes], references: Sequence[bytes]) -> list[bytes]:
         """Return what `decompress` restores with the same references. An empty payload stays so."""
@@ -63,36 +66,41 @@ class ResidualCodec:
         return [item and self._decompress_payload(item, reference) for item, reference in pairs]
 
     def _compress_payload(self, payload: bytes, reference: bytes) -> bytes:
-        residuals = self._add_prediction(payload, reference, -1)[self._header_size :]
-        compressor = zlib.compressobj(wbits=RAW_DEFLATE, strategy=zlib.Z_HUFFMAN_ONLY)
+        record = self._add_prediction(self._widen_payload(payload), reference, -1)
+        residuals = record[self._header_size :]
+        if self._step > 1:  # Round to whole steps. The dither determines the remainder.
+            residuals += self._step // 2 - 1
+            residuals &= 256 - self._step
+        context = zstandard.ZstdCompressor(compression_params=COMPRESSION_PARAMETERS)
+        compressor = context.compressobj(len(record))
         return b"".join(
             (
-                compressor.compress(payload[: self._header_size]),
-                compressor.flush(zlib.Z_BLOCK),  # The header needs its own Huffman table.
-                compressor.compress(residuals),
+                compressor.compress(record[: self._header_size].data),
+                compressor.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK),  # For another Huffman table.
+                compressor.compress(residuals.data),
                 compressor.flush(),
             )
         )
 
     def _decompress_payload(self, data: bytes, reference: bytes) -> bytes:
-        size = self._record_type.itemsize
+        size = self._format.record_type.itemsize
         # Empty blocks take time but produce no output, so the output limit does not bound them.
         if len(data) > (max_size := size + size // 8 + MAX_STREAM_OVERHEAD_BYTES):
             raise CodecError(f"the compressed hand-off has {len(data)} bytes, above {max_size}")
-        decompressor = zlib.decompressobj(RAW_DEFLATE)
         try:
-            content = decompressor.decompress(data, size + 1)
-        except zlib.error as error:
+            if zstandard.frame_content_size(data) != size:
+                raise CodecError(f"the compressed hand-off is not a frame of {size} bytes")
+            content = zstandard.ZstdDecompressor().decompress(data, allow_extra_data=False)
+        except zstandard.ZstdError as error:
             raise CodecError(f"the compressed hand-off is invalid: {error}") from None
-        if len(content) != size or not decompressor.eof or decompressor.unused_data:
-            raise CodecError(f"the compressed hand-off is not one stream of {size} bytes")
-        return self._add_prediction(content, reference, 1).tobytes()
+        record = self._add_prediction(np.frombuffer(content, np.uint8), reference, 1)
+        return self._format.narrow_record(record)
 
-    def _add_prediction(self, payload: bytes, reference: bytes, sign: int) -> memoryview:
-        for item in (payload, reference):
-            check_payload_size("the int8 hand-off", len(item), self._record_type.itemsize)
-        result = np.frombuffer(payload, np.uint8).copy()
-        _add_predicted_levels(
-            result, np.frombuffer(reference, np.uint8), self._header_size, self._block_count, sign
-        )
-        return result.data
+    def _widen_payload(self, payload: bytes) -> np.ndarray:
+        check_payload_size("the hand-off", len(payload), self._format.payload_type.itemsize)
+        return self._format.widen_payloads(np.frombuffer(payload, np.uint8)[None])[0]
+
+    def _add_prediction(self, record: np.ndarray, reference: bytes, sign: int) -> np.ndarray:
+        result, sizes = record.copy(), (self._header_size, self._format.block_shape[0])
+        _add_predicted_levels(result, self._widen_payload(reference), *sizes, sign)
+        return result

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from stagewise.codecs.floats import CPU_DEVICE
 from stagewise.codecs.gradient import GradientCodec
-from stagewise.codecs.hand_off import HandOffCodec, HandOffs
+from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec, HandOffs
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.codecs.residual import ResidualCodec
 from stagewise.codecs.tokens import decode_tokens
@@ -41,8 +41,8 @@ class StageCodecs:
         self.input_gradient_size = 0 if layout.is_first else self.hand_off_size
         self.residual: ResidualCodec | None = None
         """Compresses a result given its task's input. An end stage has no input of that shape."""
-        if compression.hand_off == "int8" and not (layout.is_first or layout.is_last):
-            self.residual = ResidualCodec(self.hand_off.record_type)
+        if compression.hand_off in BIT_COUNTS and not (layout.is_first or layout.is_last):
+            self.residual = ResidualCodec(self.hand_off.format)
 
     def get_gradient_codec(self, name: str) -> GradientCodec:
         if name not in self._gradient_codecs:

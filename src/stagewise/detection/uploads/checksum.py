@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from torch import Tensor
 
+from stagewise.codecs import hand_off
 from stagewise.codecs.gradient import (
     INTEGER_CODECS,
     RELATIVE_ERRORS,
@@ -20,7 +21,6 @@ from stagewise.codecs.gradient import (
     select_gradient_block_size,
 )
 from stagewise.codecs.gradient_decoder import GradientDecoder
-from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.hand_offs.observation import Flag
@@ -203,14 +203,15 @@ class UploadChecksum:
     ) -> _Side:
         covariance = UNDERFLOW_VARIANCE * np.eye(self._channel_count)
         product = np.zeros_like(covariance)
+        error = max(self._codecs.hand_off.relative_error, hand_off.RELATIVE_ERRORS["int8"])
         boundaries = [] if self._layout.is_first else [(-1, inputs, input_gradients)]
         boundaries += [] if self._layout.is_last else [(1, outputs, output_gradients)]
         for sign, activation_payloads, gradient_payloads in boundaries:
             activations = self._decode_hand_offs(activation_payloads)
             gradients = self._decode_hand_offs(gradient_payloads)
             product += sign * (activations.T @ gradients)
-            covariance += _estimate_rounding_covariance(activations, gradients)
-            covariance += _estimate_rounding_covariance(gradients, activations)
+            covariance += _estimate_rounding_covariance(activations, gradients, error)
+            covariance += _estimate_rounding_covariance(gradients, activations, error)
         return _Side(product, covariance)
 
     def _sum_upload(self, decoder: GradientDecoder) -> tuple[_Side, np.ndarray]:
@@ -286,9 +287,11 @@ class UploadChecksum:
         return np.concatenate(chunks).reshape(-1, self._channel_count)
 
 
-def _estimate_rounding_covariance(exact: np.ndarray, rounded: np.ndarray) -> np.ndarray:
-    """Return a bound on the covariance of a column of `exact.T @ rounded` from rounding to int8."""
-    errors = INT8_RELATIVE_ERROR * _compute_row_rms(rounded)
+def _estimate_rounding_covariance(
+    exact: np.ndarray, rounded: np.ndarray, relative_error: float
+) -> np.ndarray:
+    """Return a bound on the covariance of a column of `exact.T @ rounded` from rounding."""
+    errors = relative_error * _compute_row_rms(rounded)
     terms = exact * errors[:, None]
     # Tokens that are within one quantization step have equal errors. They also have equal phases,
     # so their terms add coherently. A step is sqrt(12) times the RMS error.
