@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
+from stagewise.config import CompressionConfig, ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.detection.uploads.checksum import has_absent_token_gradient, list_checkable_codecs
 from stagewise.model.parameters import EMBEDDING_NAME
@@ -46,6 +46,17 @@ def test_true_gradient_is_confirmed_under_every_checkable_codec(stage_index):
 def test_gross_upload_is_a_violation(stage_index, name):
     batch, gradient = get_share(stage_index)
     assert batch.evaluate_upload(CORRUPTIONS[name](gradient), SHARE_SIZE, "int2").is_violation
+
+
+@pytest.mark.parametrize("name", ["int7", "int6"])
+def test_dither_as_large_as_the_update_hides_no_gross_upload(name):
+    model = ModelConfig(stage_count=8, layer_count=8, hidden_size=32, intermediate_size=64)
+    [batches] = run_steps(RunConfig(model=model, compression=CompressionConfig(hand_off=name)), 1)
+    for batch in batches[1:-1]:
+        gradient = batch.compute_gradient([0])
+        assert batch.evaluate_upload(gradient, 1, "int4") is None
+        for factor in (0, 2):
+            assert batch.evaluate_upload(factor * gradient, 1, "int4").is_violation
 
 
 @STAGE_CASES

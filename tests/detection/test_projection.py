@@ -71,7 +71,11 @@ def test_projection_matches_the_decoder_on_duplicate_outliers_and_extreme_levels
 @pytest.mark.parametrize("value", [np.nan, np.inf])
 def test_projection_is_non_finite_only_for_the_token_with_a_non_finite_value(name, value):
     codec, values = HandOffCodec(name, 40, 128), create_values(1, 40, 128)
-    values[0, 33, 70] = value
-    hand_offs = codec.view_payloads(codec.encode(torch.from_numpy(values)))
+    values[0, 33, 70] = marker = 2.0**100
+    [payload] = codec.encode(torch.from_numpy(values))
+    halves = np.frombuffer(payload, "<u2").copy()
+    marker_half, value_half = np.float32([marker, value]).view("<u2")[1::2]
+    halves[np.flatnonzero(halves == marker_half)[0]] = value_half
+    hand_offs = codec.view_payloads([halves.tobytes()])
     rows = project_tokens(hand_offs, create_projection(128)[0])
     assert np.flatnonzero(~np.isfinite(rows[0]).all(1)).tolist() == [33]

@@ -48,6 +48,8 @@ class HandOffCodec:
         if name not in RELATIVE_ERRORS:
             raise ValueError(f"unknown hand-off codec {name!r}")
         self.relative_error = RELATIVE_ERRORS[name]
+        self.level_step = 256 >> BIT_COUNTS.get(name, 8)
+        """Above 1 if the codec dithers."""
         if name in FLOAT_TYPES:
             self.payload_size = self._element_count * FLOAT_TYPES[name].itemsize
             return
@@ -146,6 +148,20 @@ class HandOffCodec:
         ):
             return largest_outlier
         return float(np.abs(self.decode([payload]).numpy()).max())
+
+    def measure_dither(self, payloads: Sequence[bytes], channels: slice) -> np.ndarray:
+        """Return the RMS over `channels` of the noise that dithering added to each token.
+
+        It is independent of the values. The rest of the noise is that of `int8`.
+        """
+        self._check_sizes(payloads)
+        codes = np.array([np.frombuffer(item, self.record_type)["scales"] for item in payloads])
+        blocks, counts = np.unique_counts(
+            np.arange(self._shape[1])[channels] // self._block_shape[1]
+        )
+        patterns = codes.reshape(len(payloads) * self._shape[0], -1)[:, blocks].astype("u4") << 16
+        energies = np.square(patterns.view(np.float32), dtype=np.float64) @ (counts / counts.sum())
+        return np.sqrt(energies * ((self.level_step**2 - 1) / 12)).astype(np.float32)
 
     def _check_sizes(self, payloads: Sequence[bytes]) -> None:
         for size in set(map(len, payloads)):

@@ -151,31 +151,35 @@ class UploadChecksum:
         codec_error: float,
     ) -> SlopeFit:
         """Return the whitened regression. It is NaN if a side is not finite, or has no signal."""
-        hand_offs = self._sum_hand_offs(inputs, outputs, output_gradients, input_gradients)
+        hand_offs, dither = self._sum_hand_offs(inputs, outputs, output_gradients, input_gradients)
         upload, is_usable = self._sum_upload(decoder)
-        matrices = np.array([*hand_offs, *upload])[:, is_usable][:, :, is_usable]
+        matrices = np.array([*hand_offs, *upload, dither])[:, is_usable][:, :, is_usable]
         if not (matrices.size and np.isfinite(matrices).all()):
             return SlopeFit(math.nan, math.nan, math.nan, math.nan)
-        expected, rounding_covariance, actual, upload_covariance = matrices
+        expected, rounding_covariance, actual, upload_covariance, dither_covariance = matrices
         noise_fraction = codec_error**2 / (1 + codec_error**2) + ARITHMETIC_VARIANCE
         # In this basis, the entries of the antisymmetric noise are uncorrelated.
         eigenvalues, basis = np.linalg.eigh(
-            rounding_covariance + noise_fraction * upload_covariance
+            rounding_covariance + dither_covariance + noise_fraction * upload_covariance
         )
         variances = eigenvalues + eigenvalues.sum() / self._channel_count**2
         weights = (variances[:, None] + variances) ** -0.5
         expected, actual = (
             basis.T @ (product - product.T) @ basis * weights for product in (expected, actual)
         )
-        energy = np.vdot(expected, expected)
+        rounding_energy, dither_energy = (
+            2 * (np.vecdot(basis.T @ covariance, basis.T) @ np.square(weights)).sum()
+            for covariance in (rounding_covariance, dither_covariance)
+        )
+        # The dither's energy is known, so it need not lower the slope. It still adds to the error.
+        energy = np.maximum(np.vdot(expected, expected) - dither_energy, 0)
         slope = np.vdot(expected, actual) / energy
         noise_ratio = np.square(actual - slope * expected).mean()
-        rounding_variances = np.vecdot(basis.T @ rounding_covariance, basis.T)
         return SlopeFit(
             float(slope),
             # If one block dominates the gradient, its noise changes the slope, not the residual.
-            float(np.sqrt(2 * max(noise_ratio, 1) / energy)),
-            float(2 * (rounding_variances @ np.square(weights)).sum() / energy),
+            float(np.sqrt(2 * max(noise_ratio, 1) * (energy + 2 * dither_energy)) / energy),
+            float(rounding_energy / energy),
             float(noise_ratio),
         )
 
@@ -200,19 +204,24 @@ class UploadChecksum:
         outputs: Sequence[bytes],
         output_gradients: Sequence[bytes],
         input_gradients: Sequence[bytes],
-    ) -> _Side:
+    ) -> tuple[_Side, np.ndarray]:
+        """Return the hand-offs' side, and the further covariance from the results' dither."""
         covariance = UNDERFLOW_VARIANCE * np.eye(self._channel_count)
-        product = np.zeros_like(covariance)
-        error = max(self._codecs.hand_off.relative_error, hand_off.RELATIVE_ERRORS["int8"])
+        product, dither = np.zeros((2, *covariance.shape))
         boundaries = [] if self._layout.is_first else [(-1, inputs, input_gradients)]
         boundaries += [] if self._layout.is_last else [(1, outputs, output_gradients)]
         for sign, activation_payloads, gradient_payloads in boundaries:
             activations = self._decode_hand_offs(activation_payloads)
             gradients = self._decode_hand_offs(gradient_payloads)
             product += sign * (activations.T @ gradients)
-            covariance += _estimate_rounding_covariance(activations, gradients, error)
-            covariance += _estimate_rounding_covariance(gradients, activations, error)
-        return _Side(product, covariance)
+            covariance += _estimate_rounding_covariance(activations, gradients)
+            covariance += _estimate_rounding_covariance(gradients, activations)
+            if (codec := self._codecs.hand_off).level_step > 1:
+                operands = gradients if sign > 0 else activations
+                results = activation_payloads if sign > 0 else gradient_payloads
+                terms = operands * codec.measure_dither(results, self._channels)[:, None]
+                dither += terms.T @ terms
+        return _Side(product, covariance), dither
 
     def _sum_upload(self, decoder: GradientDecoder) -> tuple[_Side, np.ndarray]:
         """Return the upload's side, and whether each channel's gains are large enough.
@@ -287,11 +296,9 @@ class UploadChecksum:
         return np.concatenate(chunks).reshape(-1, self._channel_count)
 
 
-def _estimate_rounding_covariance(
-    exact: np.ndarray, rounded: np.ndarray, relative_error: float
-) -> np.ndarray:
-    """Return a bound on the covariance of a column of `exact.T @ rounded` from rounding."""
-    errors = relative_error * _compute_row_rms(rounded)
+def _estimate_rounding_covariance(exact: np.ndarray, rounded: np.ndarray) -> np.ndarray:
+    """Return a bound on the covariance of a column of `exact.T @ rounded` from rounding to int8."""
+    errors = hand_off.RELATIVE_ERRORS["int8"] * _compute_row_rms(rounded)
     terms = exact * errors[:, None]
     # Tokens that are within one quantization step have equal errors. They also have equal phases,
     # so their terms add coherently. A step is sqrt(12) times the RMS error.
