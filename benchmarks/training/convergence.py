@@ -83,15 +83,19 @@ class Simulation:
             index: create_initial_state(self._codecs[index].layout, self._config)
             for index in range(rank, len(self._codecs), process_count)
         }
+        executors = [StageExecutor(codecs.layout) for codecs in self._codecs]
         start_time = time.monotonic()
         for step in range(training.step_count):
             for index, state in states.items():
                 self._replicas[index][step % training.max_steps_in_flight] = state.replica
             self._barrier.wait()
+            version = max(step + 1 - compute_depth(training, step), 0)
+            for executor, replicas in zip(executors, self._replicas, strict=True):
+                executor.load_weights(replicas[version % len(replicas)])
             for index in range(len(self._codec_names)):
                 # This pairs large shares with small ones.
                 if rank in (index % (2 * process_count), ~index % (2 * process_count)):
-                    self._run_share(step, index)
+                    self._run_share(executors, step, index)
             self._update_states(rank, step, states)
             is_last = step + 1 == training.step_count
             if is_last or (step + 1) % VALIDATION_INTERVAL_STEPS == 0:
@@ -101,26 +105,27 @@ class Simulation:
                 if rank == 0:
                     print(json.dumps(row | {"validation_loss": losses}), flush=True)
 
-    def _run_share(self, step: int, share_index: int) -> None:
+    def _run_share(self, executors: list[StageExecutor], step: int, share_index: int) -> None:
         """Write the upload of one worker at each stage."""
-        training, size = self._config.training, self._config.training.microbatch_count
+        size = self._config.training.microbatch_count
         sample_ids = np.split(step * size + np.arange(size), self._share_ends)[share_index]
         tokens = torch.tensor(self._sampler.get_samples(sample_ids.tolist()), dtype=torch.int64)
         hidden, labels = tokens[:, :-1].contiguous(), tokens[:, 1:].contiguous()
-        version = max(step + 1 - compute_depth(training, step), 0)
-        executors, keys, gradient = [], range(len(tokens)), None
-        for codecs, replicas in zip(self._codecs, self._replicas, strict=True):
-            executors.append(executor := StageExecutor(codecs.layout))
-            executor.load_weights(replicas[version % len(replicas)])
+        keys, gradient = range(len(tokens)), None
+        for codecs, executor in zip(self._codecs, executors, strict=True):
             outputs = executor.run_forward(keys, hidden, labels)
             hidden = codecs.decode_outputs(codecs.encode_outputs(outputs))
         for codecs in reversed(self._codecs):
-            executor, key = executors.pop(), (codecs.layout.stage_index, share_index)
+            executor, key = (
+                executors[codecs.layout.stage_index],
+                (codecs.layout.stage_index, share_index),
+            )
             if (gradient := executor.run_backward(keys, gradient)) is not None:
                 gradient = codecs.decode_input_gradients(codecs.encode_input_gradients(gradient))
             codec = codecs.get_gradient_codec(self._codec_names[share_index])
             upload = executor.compute_weight_gradient(keys)
             self._payloads[key][:] = codec.encode(upload, compute_seed(step, *key))
+            executor.clear()
 
     def _update_states(self, rank: int, step: int, states: dict[int, StageState]) -> None:
         size, sums, squared_norm = self._config.training.microbatch_count, {}, 0.0
