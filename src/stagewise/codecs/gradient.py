@@ -108,7 +108,7 @@ class GradientCodec:
             self._scales.payload_size + self._padded_count * self._quantizer.packed_size
         )
 
-    def encode(self, flat: Tensor, seed: int) -> bytes:
+    def encode(self, flat: Tensor, seed: int) -> Buffer:
         """Encode a float32 gradient on its own device. The decoder needs the same `seed`.
 
         The payload is empty if a value is not finite, or too large for the codec.
@@ -129,7 +129,7 @@ class GradientCodec:
         self._scales.encode_with_kernel(scales, seed, payload)
         return payload.tobytes() if self._scales.is_finite(payload.data) else b""
 
-    def encode_with_torch(self, flat: Tensor, seed: int) -> bytes:
+    def encode_with_torch(self, flat: Tensor, seed: int) -> Buffer:
         """The definition of `encode`, for any device."""
         flat = flat.detach().float().contiguous()
         if self.name in FLOAT_TYPES:
@@ -149,7 +149,7 @@ class GradientCodec:
             scale_parts.append(scales)
         header = self._scales.encode_with_torch(torch.cat(scale_parts), seed)
         payload = view_bytes(copy_to_host(torch.cat([header, *packed_parts])))
-        return payload.tobytes() if self._scales.is_finite(payload) else b""
+        return payload if self._scales.is_finite(payload) else b""
 
     def create_decoder(self, payload: Buffer, seed: int) -> GradientDecoder:
         """Accept any payload of `payload_size` bytes. The values can be non-finite."""
