@@ -1,5 +1,6 @@
 """Measures the hand-offs of one attempt as they arrive, and flags them when a cohort is sealed."""
 
+import dataclasses
 from collections.abc import Sequence
 
 import numpy as np
@@ -227,7 +228,9 @@ class Inspector:
     def _fit_predictor(self, moments: Moments | None, is_forward: bool) -> Predictor:
         size = min(self._layout.model.hidden_size, WIDTH)
         token_floor = FORWARD_TOKEN_FLOOR if is_forward else BACKWARD_TOKEN_FLOOR
-        return fit_predictor(moments, size, token_floor, self._rounding_energy)
+        predictor = fit_predictor(moments, size, token_floor, self._rounding_energy)
+        # Each noisier codec dithers, so its noise is part of every honest update already.
+        return dataclasses.replace(predictor, rounding_energy=MIN_ROUNDING_ENERGY)
 
     def _select_statistics(
         self, features: np.ndarray, worker_ids: list[int], is_forward: bool
