@@ -1,6 +1,6 @@
 """How often a device fault gets past a worker that has a strike, and so could give it another.
 
-python -m benchmarks.faults.device_faults --fault-count 1500
+python -m benchmarks.faults.device_faults --fault-count 1200
 """
 
 import argparse
@@ -11,13 +11,13 @@ import torch
 from stagewise.adversaries.device_faults import DEVICE_FAULTS
 from stagewise.testing.fault_trials import MEMORY_FAULT, FaultTrials
 
-DATA_FAULTS = [f"data_fault,fraction={fraction}" for fraction in (0.01, 0.1, 0.5)]
+DATA_FAULTS = [f"data_fault,fraction={fraction}" for fraction in (0.01, 0.1, 0.5, 1)]
 TRIALS_PER_SEED = 10
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--fault-count", type=int, default=1500, help="that have an effect")
+    parser.add_argument("--fault-count", type=int, default=1200, help="that have an effect")
     parser.add_argument("--fault", action="append", help="a specification, or `memory`")
     parser.add_argument("--no-strike", action="store_true", help="measure an unchecked worker")
     options = parser.parse_args()

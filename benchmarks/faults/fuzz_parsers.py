@@ -49,6 +49,8 @@ def create_value(schema: inspect.Type, generator: random.Random) -> object:
             return create_value(generator.choice(schema.types), generator)
         case inspect.LiteralType():
             return generator.choice(schema.values)
+        case inspect.EnumType():
+            return generator.choice(list(schema.cls))
         case inspect.CollectionType():
             return [create_value(schema.item_type, generator) for _ in range(2)]
         case inspect.TupleType():

@@ -242,6 +242,11 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     (
         "P1",
         "backward pass at stage 0",
+        lambda h: alter_results(h, "backward", 0, inputs=corrupt_digests),
+    ),
+    (
+        "P1",
+        "backward pass at stage 1",
         lambda h: alter_results(h, "backward", 1, outputs=corrupt_digests),
     ),
     (
@@ -443,7 +448,8 @@ def test_only_a_probe_and_its_audits_may_have_older_weights(history):
     audit = replace(task, audit_inputs=("a",), node=peer)
 
     def list_reported_names(*added):
-        details = check_served_weights(add_events(history, *added))
+        events = [event for event in history.events if not isinstance(event, Joined)]
+        details = check_served_weights(dataclasses.replace(history, events=[*events, *added]))
         return [detail.split()[0] for detail in details if str(task.attempt) in detail]
 
     assert list_reported_names(probe, audit) == []
@@ -458,6 +464,7 @@ def test_only_a_probe_and_its_audits_may_have_older_weights(history):
         assert names == ([] if item.node.startswith("worker-1-") else [name])
     assert list_reported_names(probe, replace(audit, audit_inputs=("a", "b"))) == [peer]
     assert list_reported_names(probe, replace(probe, node=peer)) == [peer]
+    assert list_reported_names(Joined(0, False, node=peer), replace(probe, node=peer)) == []
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])

@@ -162,8 +162,7 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
         assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
         for name in honest_workers:
             cluster.start_node(name)
-        # Noisy repetitions pass for rounding errors, so they confirm the honest weight gradient.
-        if len(honest_workers) == 1 and "weight_gradient" not in attack:
+        if len(honest_workers) == 1:
             repair_stage_with_one_honest_worker(cluster, stage_index, *honest_workers)
         cluster.wait_for_steps(10)
     check_history(cluster)

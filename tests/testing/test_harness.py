@@ -5,9 +5,11 @@ import torch
 
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.summary import create_summary
+from stagewise.model.reference import compute_token_losses
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
+from stagewise.testing.simulator.reference import compute_exact_gradients
 from stagewise.training.single_process import train_single_process
 from tests.cluster import create_config, start_cluster
 
@@ -22,7 +24,24 @@ def create_harness(*overrides):
     return Harness(*create_settings("micro", 0, [*SMALL_RUN, *overrides], Scenario()))
 
 
-def test_weights_match_single_process_training_when_shares_are_redone():
+class ExactLosses(torch.autograd.Function):
+    """The float32 model's losses, with the weight gradients of the exact arithmetic."""
+
+    @staticmethod
+    def forward(context, model, samples, *replicas):
+        context.gradients = compute_exact_gradients(model, replicas, samples)
+        return compute_token_losses(model, replicas, samples)
+
+    @staticmethod
+    def backward(context, loss_gradients):
+        return None, None, *(loss_gradients[0].sum() * item for item in context.gradients)
+
+
+def test_weights_match_single_process_training_when_shares_are_redone(monkeypatch):
+    monkeypatch.setattr(
+        "stagewise.training.single_process.compute_token_losses",
+        lambda model, replicas, samples: ExactLosses.apply(model, samples, *replicas),
+    )
     with create_harness(*UNCOMPRESSED, "scenario.late_probability=0.15") as harness:
         harness.run_steps(8)
         batches = harness.workload.get_samples(range(8 * 32)).reshape(8, 32, -1)
@@ -33,7 +52,7 @@ def test_weights_match_single_process_training_when_shares_are_redone():
 
 @pytest.mark.parametrize("target", ["activation", "weight_gradient"])
 def test_corruption_that_a_whole_stage_confirms_is_counted_as_committed(target):
-    with create_harness() as harness:
+    with create_harness("compression.weight_gradient=float32") as harness:
         harness.add_attacks([f"scale,factor=1.000001,stage=1,count=6,target={target}"])
         harness.run_steps(3)
         attackers = [record for record in harness.get_worker_records() if record.attack]

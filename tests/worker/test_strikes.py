@@ -12,8 +12,10 @@ from stagewise.testing.fault_trials import MEMORY_FAULT, FaultTrials
 from stagewise.testing.requests import execute_requests, list_digests
 from stagewise.worker.errors import DeviceFaultError
 from tests.adversaries.workers import Worker
+from tests.testing.harness_runs import create_harness
 
 NOTICE = StrikeNotice(1, "a wrong loss")
+NO_LINKS = "local.emulate_links=false"
 
 
 def create_faulty_worker(fault):
@@ -97,3 +99,23 @@ def test_new_connection_starts_without_a_strike():
     worker.engine.execute_batch([NOTICE])
     worker.engine.begin_connection()
     assert list_digests(execute_requests(worker.engine, worker.load_share(0).create_tasks()))
+
+
+def test_p9_worker_with_a_lasting_kernel_error_stays_in_the_run():
+    overrides = ("model.stage_count=1", "model.layer_count=1", "training.microbatch_count=8")
+    with create_harness(*overrides, "local.workers_per_stage=4", NO_LINKS) as harness:
+        harness.run_steps(2)
+        fault = parse_attack_spec("data_fault,fraction=0.02,spares_reference_backend=true")
+        harness.cluster.workers[0].alter_results(fault)
+        harness.run_until(lambda: harness.totals.strike_counts[2])
+        earlier_count = harness.get_worker_records()[0].committed_step_count
+        harness.run_steps(harness.totals.step_count + 30)
+        assert harness.get_worker_records()[0].committed_step_count > earlier_count
+    assert harness.totals.state.evictions == {}
+
+
+def test_p9_frequent_transient_faults_give_each_worker_at_most_one_strike():
+    overrides = ("local.workers_per_stage=6", "scenario.device_fault_probability=0.05", NO_LINKS)
+    with create_harness(*overrides, "training.microbatch_count=12") as harness:
+        harness.run_steps(60)
+    assert harness.totals.step_count == 60 and harness.totals.strike_counts.keys() == {1}

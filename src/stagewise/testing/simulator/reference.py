@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor
 
-from stagewise.config import RunConfig
+from stagewise.config import ModelConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
@@ -25,6 +25,21 @@ from stagewise.training.state import StageState, create_initial_state
 _TOLERANCE = 1e-4
 # Both optimizers normalize the gradient, which amplifies rounding in its small components.
 _WEIGHT_TOLERANCE = 1e-2
+
+
+def compute_exact_gradients(
+    model: ModelConfig, replicas: Sequence[Tensor], samples: Tensor
+) -> list[Tensor]:
+    """Return each stage's sum over `samples`. Autograd's differs by more than `_TOLERANCE`."""
+    keys, hidden = range(len(samples)), samples[:, :-1]
+    executors = [StageExecutor(create_layout(model, index)) for index in range(len(replicas))]
+    for executor, replica in zip(executors, replicas, strict=True):
+        executor.load_weights(replica.detach().float())
+        hidden = executor.run_forward(keys, hidden, samples[:, 1:])
+    gradients = None
+    for executor in reversed(executors):
+        gradients = executor.run_backward(keys, gradients)
+    return [executor.compute_weight_gradient(keys) for executor in executors]
 
 
 class ReferenceChecker:
@@ -55,7 +70,9 @@ class ReferenceChecker:
         replicas = [item.replica.double() for item in self._versions[commit.weight_version]]
         samples = torch.tensor(self._sampler.get_samples(sample_ids))
         loss = compute_token_losses(self._config.model, replicas, samples).mean()
-        self._set_gradients(replicas, samples)
+        gradients = compute_exact_gradients(self._config.model, replicas, samples)
+        for replica, gradient in zip(replicas, gradients, strict=True):
+            replica.grad = gradient.double() / len(samples)
         if not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):
             raise ViolationError(
                 "P1", f"{commit.attempt} has loss {commit.loss}, not {loss.item()}"
@@ -80,18 +97,6 @@ class ReferenceChecker:
         is_exact = self._config.compression.weights == "float32"
         if is_exact and not torch.allclose(new.replica, expected, atol=1e-6):
             raise ViolationError("P1", f"replica {new.version} is not {step_count} steps ahead")
-
-    def _set_gradients(self, replicas: Sequence[Tensor], samples: Tensor) -> None:
-        """Autograd's gradient differs from the exact arithmetic's by more than `_TOLERANCE`."""
-        keys, hidden, executors = range(len(samples)), samples[:, :-1], []
-        for stage_index, replica in enumerate(replicas):
-            executors.append(StageExecutor(create_layout(self._config.model, stage_index)))
-            executors[-1].load_weights(replica.float())
-            hidden = executors[-1].run_forward(keys, hidden, samples[:, 1:])
-        gradients = None
-        for executor, replica in zip(executors[::-1], replicas[::-1], strict=True):
-            gradients = executor.run_backward(keys, gradients)
-            replica.grad = executor.compute_weight_gradient(keys).double() / len(samples)
 
     def _run_optimizer(self, stage_index: int, gradient: Tensor | None) -> dict[str, Tensor]:
         assert gradient is not None
