@@ -30,7 +30,7 @@ from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import Result, UploadClaim, WorkItem
 
 PROBE_INTERVAL_ATTEMPTS = 8
-"""For a worker that is neither unverified nor on probation, for each attempt that its probe takes."""
+"""Between a worker's periodic probes, for each attempt that the last one took."""
 MAX_LAG_ATTEMPTS = 2
 """If the probe after a strike takes longer, one step waits for it."""
 MAX_PROBE_COUNT = 32
@@ -198,12 +198,14 @@ class Probes:
         detector, replica_hash = self._pool.detector, probe.attempt.replica_hash
         record, [reference] = detector.get_record(link.worker_id), probe.upload.share
         tasks, work = self._create_tasks(attempt, replica_hash, True), reference.copy_operands(link)
+        link.timing.max_excess_seconds = 0.0
         has_output, has_gradient, upload = await asyncio.gather(
             tasks.request_forward([work]),
             tasks.request_backward([work]),
             tasks.request_upload_claim([work], probe.upload.upload_format),
         )
         if has_output:
+            link.timing.record_probe()
             await asyncio.shield(probe.collection)
             for direction, result in work.results.items():
                 result.reviews = dict(reference.results[direction].reviews)

@@ -122,6 +122,8 @@ class LinkTiming:
         """By which its work was sized. Later measurements cannot extend its deadlines."""
         self.delay_seconds = 0.0
         """The sum of the delays for which an attempt has waited. `Deadlines` drains it."""
+        self.max_excess_seconds = 0.0
+        """The largest sample of slowness since the start of the last probe."""
         self._sampled_kinds: set[RequestKind] = set()
         self._slowness_samples: dict[RequestKind, list[float]] = {}
         self._slowness: dict[RequestKind, float] = {}
@@ -164,7 +166,10 @@ class LinkTiming:
         uplink, downlink, slowness = self.planned_speed or self.speed
         # An estimate that no download has confirmed can be far too high.
         speed = Speed(uplink, min(downlink, self._peak_download_rate or math.inf), slowness)
-        return DEADLINE_RATIO * (speed.predict_seconds(cost) + self._typical.predict_seconds(cost))
+        seconds = speed.predict_seconds(cost) + self._typical.predict_seconds(cost)
+        if cost.kind is RequestKind.WEIGHTS:  # Its reply can leave together with that of a task.
+            seconds += speed.sum_slowness(HAND_OFF_KINDS)
+        return DEADLINE_RATIO * seconds
 
     def inherit_history(self, previous: "LinkTiming") -> None:
         """A reconnection must not reset what the worker has cost."""
@@ -220,8 +225,18 @@ class LinkTiming:
         self._hand_off_seconds_sum += max(0.0, min(service_seconds, max_seconds))
         self._hand_off_count += count
 
+    def record_probe(self) -> None:
+        """Its replies can arrive together, so that one of them has the time of all."""
+        seconds = self.max_excess_seconds / len(SHARE_KINDS)
+        for kind in SHARE_KINDS:
+            samples = self._slowness_samples.get(kind, [0.0])
+            estimate = max(seconds, samples[-1])
+            self._slowness_samples[kind] = [estimate] * SLOWNESS_SAMPLE_COUNT
+            self._slowness = self._slowness | {kind: estimate}
+
     def _record_slowness(self, kind: RequestKind, seconds: float) -> None:
         """The median ignores a pause of the worker's process."""
+        self.max_excess_seconds = max(self.max_excess_seconds, seconds)
         samples = [*self._slowness_samples.get(kind, [0.0]), seconds][-SLOWNESS_SAMPLE_COUNT:]
         self._slowness_samples[kind] = samples
         if (median := statistics.median_low(samples)) != self._slowness.get(kind, 0.0):
