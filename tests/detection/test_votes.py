@@ -86,15 +86,15 @@ def add_violations(
     )
 
 
-def test_violations_count_if_they_are_most_of_a_share_until_a_commit():
+def test_violations_count_if_they_are_most_of_a_share_until_a_commit_uses_the_worker():
     violators = Violators()
     for arguments in ((0, 5, 3, [3]), (1, 5, 4), (2, 7, 2)):
         add_violations(violators, *arguments)
     assert [key in violators for key in range(4)] == [True, False, True, False]
     violators.record_refusal(5, tainted=())
     assert [key in violators for key in range(4)] == [True, False, True, True]
-    violators.record_commit(6)
-    assert [key in violators for key in range(4)] == [False, False, True, False]
+    violators.record_commit(6, worker_ids=[2, 3])
+    assert [key in violators for key in range(4)] == [True, False, True, False]
 
 
 def test_only_later_results_of_the_same_kind_clear_a_violator():

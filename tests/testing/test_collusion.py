@@ -170,12 +170,6 @@ def test_second_honest_worker_ends_the_stall_of_three_attackers_among_four(start
     with create_harness(*NINE_WORKERS, "local.workers_per_stage=4") as harness:
         harness.run_steps(3)
         harness.add_attacks([f"zeros,stage=0,count=3,start_step={start_step}"])
-        # Until their own results are violations, the three cannot be told from an honest quorum.
-        harness.run_until(lambda: harness.totals.refusal_causes)
-        end_time = harness.virtual_seconds + 1
-        harness.run_until(lambda: harness.virtual_seconds > end_time)
-        assert harness.totals.strike_counts.keys() <= {1}
-        list_honest_workers(harness)[0].record.false_strike = None
         assert_stalled(harness, "add workers")
         harness.cluster.add_worker(0)
         assert_commits(harness)

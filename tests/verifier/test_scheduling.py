@@ -189,7 +189,7 @@ def test_p9_late_probes_give_no_failure(monkeypatch):
         worker = harness.cluster.list_workers(0)[0]
         worker.link.profile = LinkProfile(1e6, 2e6, 0.02)
         delay_replies(harness, worker, Upload, 1.0)
-        harness.run_steps(5)
+        harness.run_steps(20)
         worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
         initial_count = harness.totals.state.committed_step_counts[worker_id]
         harness.run_steps(100)

@@ -103,7 +103,9 @@ class Stage:
         if divergence := await run_blocking(find_divergence, self.state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
         self._update_members(attempt, ledger)
-        self.workers.pool.violators.record_commit(request.attempt.number)
+        uploads = (check.upload for check in attempt.reduction.uploads.list_accepted())
+        worker_ids = {key for upload in uploads for key in upload.list_supporter_ids()}
+        self.workers.pool.violators.record_commit(request.attempt.number, worker_ids)
         detector_state = self._update_detector(attempt, [work.microbatch for work in admitted])
         accepted_counts = attempt.count_contributions()
         audited_counts = attempt.reduction.audited_counts

@@ -212,6 +212,13 @@ class Probes:
             if upload := upload if has_gradient else None:
                 upload.reviews = dict(probe.upload.reviews)
             await _audit_work(self._create_tasks(attempt, replica_hash, False), work, upload, 1)
+            violators = self._pool.violators
+            if (
+                upload
+                and work.is_confirmed
+                and not all(map(violators.__contains__, upload.list_supporter_ids()))
+            ):
+                violators.clear_workers([link.worker_id])
             # Without a verdict, the worker passes too: its admitted work then decides.
             if upload and detector.get_record(link.worker_id) == record:
                 detector.apply_event(link.worker_id, Outcome.PASS)
