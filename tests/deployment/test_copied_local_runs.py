@@ -10,6 +10,7 @@ from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.maintenance import run_trusted_nodes
 from stagewise.storage.election import Election
 from tests.cluster import invoke_command, run_command, start_cluster
+from tests.deployment.test_old_verifier_disks import wait_for_lost_step
 from tests.etcd import etcd_cluster  # noqa: F401
 
 
@@ -49,24 +50,21 @@ def test_old_disks_keep_their_weights_if_no_verifier_has_those_of_etcd(tmp_path,
     (run_directory.path / "nodes").rename(tmp_path / "latest")
     shutil.copytree(saved / "nodes", run_directory.path / "nodes")
     with LocalCluster(run_directory.path, run_directory.read_config()) as cluster:
-        status = cluster.wait_until(
-            lambda status: status.committed_step_count > step_count or "etcd" in str(status.stalls)
-        )
-        assert status.committed_step_count == step_count
-        assert "--allow-outdated" in str(status.stalls)
+        wait_for_lost_step(cluster)
     invoke_command("backup", run_directory.path, "-o", tmp_path / "backup", "--allow-outdated")
     assert f"after {step_count} steps" in invoke_command(
         "restore", tmp_path / "backup", tmp_path / "restored"
     )
-    # With the later blobs, etcd replaces the records that all other copies lack.
     for directory in (tmp_path / "latest").glob("verifier-*/blobs"):
         output_directory = run_directory.get_node_directory(directory.parent.name) / "blobs"
         shutil.copytree(directory, output_directory, dirs_exist_ok=True)
-    with run_trusted_nodes(run_directory):
-        assert read_current_state(run_directory).committed_step_count >= step_count + 20
+    latest_count = read_current_state(run_directory).committed_step_count
+    assert latest_count >= step_count + 20
+    with LocalCluster(run_directory.path, run_directory.read_config()) as cluster:
+        cluster.wait_for_steps(latest_count + 1)
 
 
-def test_etcd_is_not_adopted_while_the_holders_of_the_weights_are_down(tmp_path, etcd_cluster):  # noqa: F811
+def test_holders_keep_their_weights_if_etcd_is_adopted_while_they_are_down(tmp_path, etcd_cluster):  # noqa: F811
     run_directory, saved = RunDirectory(tmp_path / "run"), tmp_path / "saved"
     setting = "local.verifier_count=5"
     step_count = save_copy_and_continue(run_directory, saved, etcd_cluster, setting)
@@ -80,10 +78,13 @@ def test_etcd_is_not_adopted_while_the_holders_of_the_weights_are_down(tmp_path,
             self.nodes = {name: spec for name, spec in self.nodes.items() if name not in holders}
 
     with ClusterWithoutHolders(run_directory.path, run_directory.read_config()) as cluster:
-        status = cluster.wait_until(
-            lambda status: status.committed_step_count > step_count or "etcd" in str(status.stalls)
-        )
-    assert status.committed_step_count == step_count
+        cluster.wait_until(lambda status: status.committed_step_count > step_count)
+    with LocalCluster(run_directory.path, run_directory.read_config()) as cluster:
+        wait_for_lost_step(cluster)
+    output = invoke_command(
+        "backup", run_directory.path, "-o", tmp_path / "backup", "--allow-outdated"
+    )
+    assert f"after {step_count} steps" in output
 
 
 class ClusterWithDistantHolders(LocalCluster):

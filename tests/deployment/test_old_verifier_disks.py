@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from stagewise.coordinator.copies import LOST_STEP_ADVICE
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.storage.errors import StorageError
 from stagewise.storage.files import read_state
@@ -41,24 +42,16 @@ def has_steps(node_directory, step_count):
         return read_state(node_directory).committed_step_count == step_count
 
 
-UNCHECKED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="this ledger is adopted without a check of its blobs"
-)
+def wait_for_lost_step(cluster):
+    """Return once the verifiers have collected garbage with a ledger whose last step they lack."""
+    cluster.wait_until(lambda status: LOST_STEP_ADVICE in status.warnings)
 
 
-@pytest.mark.parametrize(
-    "source",
-    [
-        "candidate",
-        pytest.param("running_leader", marks=UNCHECKED),
-        pytest.param("verifier", marks=UNCHECKED),
-        pytest.param("refilled_verifier", marks=UNCHECKED),
-    ],
-)
-def test_later_ledger_without_blobs_is_not_adopted(tmp_path, source):
+@pytest.mark.parametrize("source", ["candidate", "running_leader", "verifier", "refilled_verifier"])
+def test_later_ledger_without_blobs_leaves_the_earlier_step(tmp_path, monkeypatch, source):
     run_directory, old, latest = RunDirectory(tmp_path / "run"), tmp_path / "old", tmp_path / "new"
     nodes = run_directory.path / "nodes"
-    with start_cluster(run_directory.path, stage_count=1) as cluster:
+    with start_cluster(run_directory.path, stage_count=1, workers_per_stage=3) as cluster:
         verifiers = cluster.list_nodes("verifier")
         names = [*verifiers, *(["coordinator-0"] if source in ("candidate", "verifier") else [])]
         blob_paths = [f"{name}/blobs" for name in verifiers]
@@ -77,25 +70,24 @@ def test_later_ledger_without_blobs_is_not_adopted(tmp_path, source):
                 shutil.rmtree(nodes / verifiers[1])
                 cluster.start_node(verifiers[1])
                 cluster.wait_until(lambda _: has_steps(nodes / verifiers[1], latest_count))
-
-        def read_step_count():
-            return read_state(nodes / verifiers[0]).committed_step_count
-
-        cluster.wait_until(
-            lambda status: (
-                read_step_count() > old_count or "has a later ledger" in str(status.stalls)
-            )
-        )
-        assert read_step_count() == old_count
-        with stop_nodes(cluster, ["coordinator-0"]):
-            moved = (nodes / "coordinator-0").rename(tmp_path / "coordinator-0")
-            invoke_command(
-                "backup", run_directory.path, "-o", tmp_path / "backup", "--allow-outdated"
-            )
-            moved.rename(nodes / "coordinator-0")
+        cluster.wait_until(lambda _: has_steps(nodes / verifiers[0], latest_count))
+        wait_for_lost_step(cluster)
+        invoke_command("evict", 0, run_directory.path)
+        arguments = "backup", run_directory.path, "-o", tmp_path / "backup"
+        assert "--allow-outdated" in invoke_command(*arguments, expected_status=1)
+        with monkeypatch.context() as context:  # As if the verifiers were on other machines.
+            if source == "running_leader":
+                context.setattr(RunDirectory, "is_stopped_local_run", lambda _: False)
+                context.setattr(RunDirectory, "list_node_directories", lambda *_: [])
+            invoke_command(*arguments, "--allow-outdated")
         with stop_nodes(cluster, verifiers):
             copy_disks(latest, nodes, blob_paths)
         resume_run(cluster, run_directory)
         cluster.wait_for_steps(latest_count + 1)
+        old_detector = read_state(old / verifiers[0]).detectors[0]
+        cluster.wait_until(lambda _: not any(nodes.glob(f"*/blobs/{old_detector}")))
+    shutil.rmtree(run_directory.path)
     output = invoke_command("restore", tmp_path / "backup", tmp_path / "restored")
     assert f"after {old_count} steps" in output
+    restored = read_state(tmp_path / "restored/nodes/verifier-0")
+    assert restored.stages == read_state(old / verifiers[0]).stages and 0 in restored.evictions

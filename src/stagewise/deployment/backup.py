@@ -6,12 +6,14 @@ credentials/operator/  the run's secret
 ledger.sqlite          every record up to the step: data cursor, enrolments and evictions
 blobs/                 the weights, optimizer state and detector state of every stage
 invitations/           the IDs of the invitations
+exclusions/            the bans of the whole ledger, if the step is not its last
 checkpoint-metadata/   the configuration and the tokenizer of `model.checkpoint`
 trained-data.json      the data of the runs from which `init --from-run` took the weights
 launcher/              `local` only: the record of who attacks
 """
 
 import asyncio
+import logging
 import secrets
 import shutil
 import socket
@@ -30,10 +32,14 @@ from stagewise.deployment.blob_lease import suspend_collection
 from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.checkpoint_metadata import METADATA_DIRECTORY_NAME
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.exclusions import list_missing_evictions, split_invitation_ids
+from stagewise.deployment.exclusions import (
+    list_missing_evictions,
+    split_invitation_ids,
+    store_exclusions,
+)
 from stagewise.deployment.lineage import TRAINED_DATA_FILE_NAME
 from stagewise.deployment.provisioning import update_run_files
-from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
+from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, LedgerView, open_ledger
 from stagewise.deployment.rendering import update_run_file
 from stagewise.deployment.run_directory import (
     FIRST_COORDINATOR_NAME,
@@ -42,6 +48,7 @@ from stagewise.deployment.run_directory import (
     RunDirectory,
 )
 from stagewise.deployment.run_update import replace_history
+from stagewise.deployment.surviving_step import LedgerPrefix, create_prefix, find_surviving_prefix
 from stagewise.deployment.survivors import SurvivingExclusions
 from stagewise.files import (
     create_directory,
@@ -68,6 +75,12 @@ from stagewise.transport.system import create_host
 
 COPY_ATTEMPT_COUNT = 5
 COPY_RETRY_SECONDS = 2.0
+LOST_BLOB_ADVICE = (
+    "Start every verifier with its latest disk, or pass --allow-outdated to copy the last step "
+    "that survives."
+)
+
+logger = logging.getLogger(__name__)
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -107,9 +120,12 @@ def create_backup(
             try:
                 manifest = _copy_last_step(run_directory, staging, allows_outdated, lease_id)
                 break
-            except BlobUnavailableError:
+            except BlobUnavailableError as error:
                 if remaining_count == 0:
-                    raise
+                    if not allows_outdated:
+                        raise BlobUnavailableError(f"{error}. {LOST_BLOB_ADVICE}") from error
+                    manifest = _copy_surviving_step(run_directory, staging, error)
+                    break
             # A fast run deletes a step's blobs between the reading of the ledger and their lease.
             lease_id = _suspend_verifier_collection(run_directory)
         _copy_run_files(
@@ -228,6 +244,7 @@ def _collect_exclusions(
 ) -> SurvivingExclusions:
     exclusions = SurvivingExclusions(state, run_directory.read_copy_id())
     exclusions.read_etcd(run_directory.read_config().cluster, run_directory.read_external_id())
+    exclusions.read_directory(RunDirectory(backup).exclusions_directory)
     exclusions.read_directory(run_directory.path)
     if manifest.source_directory is not None:
         exclusions.read_directory(Path(manifest.source_directory))
@@ -260,28 +277,62 @@ def _copy_last_step(
     unix_time = time.time()
     with open_ledger(run_directory) as ledger:
         state = ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
-    blob_ids = [blob for i in range(len(state.stages)) for blob in state.get_current_blobs(i)]
-    sources = run_directory.list_node_directories("verifier")
-    verifiers = (ledger.running_names, state.verifiers)
+    return _copy_prefix(run_directory, ledger, create_prefix(state, unix_time), staging, lease_id)
+
+
+def _copy_surviving_step(
+    run_directory: RunDirectory, staging: Path, cause: BlobUnavailableError
+) -> Manifest:
+    with open_ledger(run_directory) as ledger:
+        store_exclusions(RunDirectory(staging), ledger.state)
+    damaged_ids: set[BlobId] = set()
+    while prefix := find_surviving_prefix(run_directory, damaged_ids):
+        try:
+            manifest = _copy_prefix(run_directory, ledger, prefix, staging, None)
+        except BlobUnavailableError:  # The transfer ends at the first blob without an intact copy.
+            damaged_ids.add(
+                next(key for key in prefix.blob_ids if not (staging / get_blob_path(key)).exists())
+            )
+        else:
+            if prefix.length < ledger.state.length:
+                logger.warning(
+                    "Warning: the backup has %d of the ledger's %d committed steps, because %s.",
+                    prefix.committed_step_count,
+                    ledger.state.committed_step_count,
+                    cause,
+                )
+            return manifest
+    raise BlobUnavailableError(f"{cause}, and no earlier committed step is complete") from cause
+
+
+def _copy_prefix(
+    run_directory: RunDirectory,
+    ledger: LedgerView,
+    prefix: LedgerPrefix,
+    staging: Path,
+    lease_id: str | None,
+) -> Manifest:
+    sources, blob_ids = run_directory.list_node_directories("verifier"), prefix.blob_ids
+    verifiers = (ledger.running_names, ledger.state.verifiers)
     asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, *verifiers, lease_id))
     expected_paths = {staging / get_blob_path(blob_id) for blob_id in blob_ids}
     for path in set(staging.glob(f"{BLOB_DIRECTORY}/*")) - expected_paths:  # Of a failed attempt.
         path.unlink()
-    _copy_ledger(run_directory, state, staging)
-    position = state.committed_step_count, state.length, state.head_hash
+    _copy_ledger(run_directory, prefix, staging)
+    position = prefix.committed_step_count, prefix.length, prefix.head_hash, prefix.unix_time
     source = str(run_directory.path.resolve())
-    return Manifest(state.run_id, *position, unix_time, source_directory=source)
+    return Manifest(ledger.state.run_id, *position, source_directory=source)
 
 
-def _copy_ledger(run_directory: RunDirectory, state: LedgerState, staging: Path) -> None:
-    """Copy the entries of `state` over new connections, since idle ones end after 30 s."""
+def _copy_ledger(run_directory: RunDirectory, prefix: LedgerPrefix, staging: Path) -> None:
+    """Copy the entries of `prefix` over new connections, since idle ones end after 30 s."""
 
     def iterate_prefix(entries: Iterable[Entry]) -> Iterable[Entry]:
         for entry in entries:
             yield entry
-            if entry.hash == state.head_hash:
+            if entry.hash == prefix.head_hash:
                 return
-        raise DeploymentError(f"no reachable node has the first {state.length:,} records")
+        raise DeploymentError(f"no reachable node has the first {prefix.length:,} records")
 
     for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
         try:

@@ -204,5 +204,27 @@ class LeaseBlobs(Message, frozen=True):
     """Delete no garbage at all, because the operator has yet to read which blobs it needs."""
 
 
+class ListBlobs(Message, frozen=True):
+    """Operator to verifier. The reply is `BlobListing`."""
+
+
+class BlobListing(Message, frozen=True):
+    """The blobs on a verifier's disk, whether or not they are live and intact."""
+
+    blob_ids: tuple[BlobId, ...]
+
+
+class GetIntactStages(Message, frozen=True):
+    """Verifier to verifier. The reply is `IntactStages`."""
+
+
+class IntactStages(Message, frozen=True):
+    """The stages whose current blobs, after `ledger_length` records, the process has verified."""
+
+    epoch: int
+    ledger_length: int
+    stage_indices: tuple[int, ...]
+
+
 MIRROR_REQUESTS = (GetMirrorStatus, RequestPromise, AppendEntries, ReadEntries, GetLedgerState)
-BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk, GetBlobProgress, LeaseBlobs)
+BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk, GetBlobProgress, LeaseBlobs, ListBlobs)

@@ -30,9 +30,11 @@ from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.storage import (
     BlobChunk,
+    BlobListing,
     BlobProgress,
     GetBlobProgress,
     LeaseBlobs,
+    ListBlobs,
     ReadBlobChunk,
     StoreBlobs,
 )
@@ -128,6 +130,8 @@ class BlobStore:
                     return await self._read_chunk(message)
                 case GetBlobProgress():
                     return BlobProgress(sum(self._progress[key] for key in message.blob_ids))
+                case ListBlobs():
+                    return BlobListing(tuple(await self._list_blobs()))
                 case LeaseBlobs():
                     self._leases.add_lease(message)
                     return Done()
@@ -219,12 +223,17 @@ class BlobStore:
         finally:
             finished.set_result(None)
 
-    async def collect_garbage(self, state: LedgerState) -> None:
-        """Delete the blobs that `state` does not name and that no later record can introduce."""
+    async def collect_garbage(
+        self,
+        state: LedgerState,
+        select_protected: Callable[[list[BlobId]], Iterable[BlobId]] = lambda stored_ids: (),
+    ) -> None:
+        """Delete the garbage of `state`, except leased blobs and those of `select_protected`."""
         await self._leases.load_leases()
         stored, self._ledger = await self._list_blobs(), state
         live = state.get_live_blobs() | self._leases.get_leased_blobs()
-        garbage = [key for key in stored if key not in live and _is_expired(key, state)]
+        kept = live.union(select_protected(stored))
+        garbage = [key for key in stored if key not in kept and _is_expired(key, state)]
         self._intact.intersection_update(stored)
         self._unreadable.intersection_update(live)
         for blob_id in self._progress.keys() - {*stored, *live, *self._repairs}:
@@ -232,6 +241,9 @@ class BlobStore:
         if not self._leases.is_collection_suspended():
             await self._delete_blobs(garbage)
         await self._leases.store_leases()
+
+    def has_intact_blobs(self, blob_ids: Iterable[BlobId]) -> bool:
+        return self._intact.issuperset(blob_ids)
 
     def select_intact_blobs(self, blob_ids: Iterable[BlobId]) -> list[BlobId]:
         return [blob_id for blob_id in blob_ids if blob_id in self._intact]
@@ -398,6 +410,11 @@ class BlobStore:
             return self._progress[blob_id]
 
         await wait_with_progress(check_or_download(), get_progress, f"a transfer on {self._name}")
+
+
+def select_garbage(blob_ids: set[BlobId], state: LedgerState) -> set[BlobId]:
+    """Return the `blob_ids` that `state` does not name and that no later record can introduce."""
+    return {key for key in blob_ids - state.get_live_blobs() if _is_expired(key, state)}
 
 
 def _is_expired(blob_id: BlobId, state: LedgerState) -> bool:

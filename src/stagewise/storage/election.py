@@ -8,22 +8,17 @@ takeover is short and a coordinator with an unusable disk or etcd link deposes n
 """
 
 import asyncio
-import copy
 from collections.abc import Awaitable, Callable, Collection, Container, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-import msgspec
 from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.records import BlobId
 from stagewise.protocol.storage import (
     AnnounceLedger,
-    EncodedLedgerState,
     Entries,
-    GetLedgerState,
     GetMirrorStatus,
     LedgerPosition,
     MirrorStatus,
@@ -32,11 +27,9 @@ from stagewise.protocol.storage import (
 )
 from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.announcements import Announcements
-from stagewise.storage.blob_presence import collect_current_blobs, find_missing_blobs
 from stagewise.storage.chain import Chain
 from stagewise.storage.entry import parse_entries
-from stagewise.storage.errors import LedgerConflictError, LogDamagedError, RecordError, StorageError
-from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.machines import Membership, update_locations
 from stagewise.storage.membership import request_mirror_status
@@ -148,12 +141,11 @@ class Election:
         await self._copy_added_mirrors(available, announced)
         min_epoch = await self._check_quorum(available, errors)
         try:
-            shared_length = await self._adopt_shared_log(statuses)
+            shared_length = await self._adopt_shared_log()
             await self._check_announcements(announced)
             await self._check_receipts(statuses, reported_position)
             await self._check_confirmed_heads(statuses)
             await self._check_other_coordinators(available)
-            await self._check_own_blobs(statuses)
             await self._refill_shared_log(shared_length, may_truncate=False)
             etcd_addresses = await self._witnesses.resolve_etcd_addresses()
             await self._check_witnesses(available, etcd_addresses)
@@ -243,7 +235,7 @@ class Election:
         if await self._check_quorum(promises, errors) > epoch:
             raise ElectionBlockedError(f"another coordinator has requested epoch {epoch} or later")
         await self._check_confirmed_heads(promises)
-        await self._refill_shared_log(await self._adopt_shared_log(promises), may_truncate=True)
+        await self._refill_shared_log(await self._adopt_shared_log(), may_truncate=True)
         best_position = max(map(_get_position, promises.values()))
         if self._chain.last_epoch >= epoch or self._get_own_position() < best_position:
             raise ElectionBlockedError(f"another coordinator was elected after epoch {epoch}")
@@ -550,89 +542,14 @@ class Election:
             f"that are confirmed on {', '.join(holder_names)}"
         )
 
-    async def _adopt_shared_log(self, verifier_names: Collection[str]) -> int:
+    async def _adopt_shared_log(self) -> int:
         """Copy the shared log if it is the best. Return its length."""
         if (log := self._shared_log) is None:
             return 0
         length = await log.get_length()
         if await _read_position(log, length) > self._get_own_position():
-            await self._check_shared_blobs(log, length, verifier_names)
             await self._copy_log("etcd", lambda start: log.read(start, MAX_BATCH_COUNT), length)
         return length
-
-    async def _check_shared_blobs(
-        self, log: Log, length: int, verifier_names: Collection[str]
-    ) -> None:
-        """Refuse to replace a step that the verifiers may have with one that they lack.
-
-        etcd has no blobs, and verifiers delete those that their ledger no longer names.
-        """
-        if not collect_current_blobs(self._chain.state):
-            return
-        state = copy.deepcopy(self._chain.state)
-        try:
-            while state.length < length:
-                entries = parse_entries(state.length, await log.read(state.length, MAX_BATCH_COUNT))
-                if not entries or entries[0].previous_hash != state.head_hash:
-                    return  # `_copy_log` reports the conflict.
-                for entry in entries:
-                    state.apply(entry.decode_record(), entry.hash)
-        except (LogDamagedError, RecordError) as error:
-            raise ElectionBlockedError(f"the ledger of etcd is damaged: {error}") from None
-        await self._check_later_blobs("etcd", state, self._chain.state, verifier_names)
-
-    async def _check_own_blobs(self, statuses: dict[str, MirrorStatus]) -> None:
-        """Like `_check_shared_blobs`, for the local log, if no mirror has its confirmed records.
-
-        A quorum has stored each of these, so that needs an old or empty disk.
-        """
-        lengths = {name: status.length for name, status in statuses.items() if status.length}
-        if not lengths or max(lengths.values()) >= self._chain.confirmed_length:
-            return
-        own_state = self._chain.state
-        if await self._find_missing_blobs(collect_current_blobs(own_state), statuses) == set():
-            return
-        for name in lengths:
-            state = await self._read_mirror_state(name)
-            await self._check_later_blobs(self._name, own_state, state, statuses)
-
-    async def _read_mirror_state(self, name: str) -> LedgerState:
-        request = GetLedgerState()
-        try:
-            async with asyncio.timeout(REQUEST_TIMEOUT_FACTOR * self._failover_seconds):
-                reply = await self._peers.call(name, request, EncodedLedgerState, LEDGER_CHANNEL)
-        except (OSError, RequestError) as error:
-            raise ElectionBlockedError(f"cannot read the ledger of {name}: {error!r}") from None
-        return msgspec.msgpack.decode(reply.data, type=LedgerState)
-
-    async def _check_later_blobs(
-        self, source: str, later: LedgerState, earlier: LedgerState, verifier_names: Collection[str]
-    ) -> None:
-        """Raise unless verifiers have the blobs of `later`, or certainly lack one of `earlier`."""
-        if not (earlier_ids := collect_current_blobs(earlier)):
-            return
-        new_ids = collect_current_blobs(later) - earlier_ids
-        if await self._find_missing_blobs(new_ids, verifier_names) == set():
-            return
-        has_all_replies = set(self._get_quorums()[-1].names) <= set(verifier_names)
-        if has_all_replies and await self._find_missing_blobs(earlier_ids, verifier_names):
-            return
-        raise ElectionBlockedError(
-            f"{source} has a later ledger with {later.committed_step_count:,} committed steps, "
-            "whose blobs the reachable verifiers lack. Adopting it would delete those of the "
-            f"ledger with {earlier.committed_step_count:,}. Start all verifiers with their latest "
-            "disks. If those are lost, use `stagewise restore` with a backup, which "
-            "`stagewise backup --allow-outdated` can make from what remains"
-        )
-
-    async def _find_missing_blobs(
-        self, blob_ids: set[BlobId], verifier_names: Collection[str]
-    ) -> set[BlobId] | None:
-        # A poll ends soon after a quorum has replied, so `verifier_names` can omit distant holders.
-        self._peers.add_verifiers(self._chain.list_memberships()[-1].verifiers)
-        names = {*self._get_quorums()[-1].names, *verifier_names}
-        timeout_seconds = REQUEST_TIMEOUT_FACTOR * self._failover_seconds
-        return await find_missing_blobs(self._peers, names, blob_ids, timeout_seconds)
 
     async def _probe_shared_log(self) -> None:
         """Repeat the first append. An etcd over its quota answers reads, but refuses that."""

@@ -13,7 +13,7 @@ from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
-from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS, StoreBlobs
+from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS, GetIntactStages, StoreBlobs
 from stagewise.protocol.strikes import PendingStrikes, WatchStrikes
 from stagewise.protocol.topology import NodeLocation
 from stagewise.protocol.trusted import (
@@ -32,12 +32,15 @@ from stagewise.protocol.trusted import (
 from stagewise.storage.announcements import announce_ledger
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.footprint import (
+    estimate_current_footprints,
     estimate_min_footprints,
     estimate_rebuild_bytes,
+    find_disk_shortage,
     find_memory_shortage,
 )
 from stagewise.storage.log import LocalLog
 from stagewise.storage.mirror import LedgerMirror
+from stagewise.storage.successors import SuccessorGuard
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_node_addresses
@@ -103,6 +106,9 @@ class Verifier:
         self._peers = Peers(host, config.cluster)
         self._mirror = LedgerMirror(host, config, local_log, location)
         self._blobs = BlobStore(host, self._peers, name, config)
+        self._successors = SuccessorGuard(
+            name, self._peers, self._blobs, lambda: self._mirror.state
+        )
         self._stages: dict[int, HostedStage] = {}
         self._stage_tasks: dict[int, asyncio.Task[None]] = {}
         self._admissions = Admissions(host, config, name, run_secret, self._mirror, self._stages)
@@ -131,6 +137,9 @@ class Verifier:
         try:
             async with self._group:
                 self._group.create_task(run_with_restarts(self._scrub_disk))
+                self._group.create_task(
+                    run_with_restarts(self._successors.run, self._lacks_disk_space)
+                )
                 self._group.create_task(self._prober.run())
                 self._group.create_task(run_with_restarts(self._admissions.send_receipts))
                 self._group.create_task(
@@ -183,6 +192,8 @@ class Verifier:
             return self._mirror.handle_request(message)
         if isinstance(message, BLOB_REQUESTS):
             return self._blobs.handle_request(message)
+        if isinstance(message, GetIntactStages):
+            return self._successors.get_intact_stages()
         if isinstance(message, ExportWeights):
             return self._exporter.export_weights(message)
         raise RequestError("unexpected_message", f"a verifier does not accept {type(message)}")
@@ -193,6 +204,7 @@ class Verifier:
         return await self._blobs.handle_request(request)
 
     def _follow_ledger(self) -> None:
+        self._successors.follow_ledger()
         self._peers.add_verifiers(self._mirror.state.verifiers)
         self._prober.add_verifiers(self._mirror.state.verifiers)
         self._blobs.ledger_length = self._mirror.state.length
@@ -251,6 +263,13 @@ class Verifier:
         capacity = replace(self._capacity, memory_bytes=memory_bytes)
         footprints = estimate_min_footprints(self._resolve_config())
         return find_memory_shortage(capacity, footprints, stage_indices)
+
+    def _lacks_disk_space(self) -> bool:
+        """Return whether the blobs of the held stages may not fit beside the stored files."""
+        if self._capacity is None or self._disk_error:
+            return True
+        footprints = estimate_current_footprints(self._resolve_config(), self._mirror.state)
+        return bool(find_disk_shortage(self._capacity, footprints, self._capacity.missing_blobs))
 
     def _record_failure(self, error: BaseException, is_fatal: bool = False) -> None:
         now = asyncio.get_running_loop().time()
@@ -390,7 +409,9 @@ class Verifier:
         timeout_seconds = DISK_TIMEOUT_SECONDS + DISK_LATENCY_RATIO * max(self._disk_latencies)
         try:
             async with asyncio.timeout(timeout_seconds):
-                await self._blobs.collect_garbage(self._mirror.state)
+                await self._blobs.collect_garbage(
+                    self._mirror.state, self._successors.protect_blobs
+                )
                 capacity = await measure_capacity(
                     self._host, self._limits, self._mirror.state, self._name
                 )
