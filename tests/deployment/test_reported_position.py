@@ -9,6 +9,7 @@ from stagewise.deployment import control
 from stagewise.deployment.reported_position import read_reported_position, store_reported_position
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Epoch, Pause, Restore, Revocation, Rollback
+from stagewise.storage.completeness import MISSING_EVIDENCE_PREFIX
 from stagewise.storage.files import read_state
 from stagewise.storage.receipts import get_operator_position
 from tests.cluster import invoke_command
@@ -90,6 +91,8 @@ def start_saved_disks(machines, label):
         machines.replace_disk(name, machines.root / label / name)
     machines.start_nodes()
     operator, machines.operator = machines.operator, machines.root / "coordinator-0"
+    machines.wait_for_status(lambda status: MISSING_EVIDENCE_PREFIX in str(status["stalls"]))
+    control.present_receipt(RunDirectory(machines.operator), allows_outdated=True)
     machines.wait_for_status(lambda status: status["leader_unix_time"] and status["is_current"])
     machines.operator = operator
 

@@ -97,12 +97,10 @@ async def test_lagging_standby_leaves_the_lead_to_the_only_complete_log():
     await cluster.check_convergence()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without any evidence, two lost disks look like one"
-)
 @use_virtual_time
 async def test_old_and_empty_disk_are_noticed_without_a_worker():
     cluster, _, _ = await lose_both_holders()
+    cluster.needs_receipts = True
     cluster.start()
     await cluster.assert_stalled()
 

@@ -471,12 +471,12 @@ async def restart_bare_majority_with_an_old_disk(restarted_names):
     return cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a replaced machine")
 @pytest.mark.parametrize("restarted_names", [("verifier-1",), ("verifier-1", "coordinator-0")])
 @use_virtual_time
 async def test_coordinator_on_a_running_verifiers_machine_refills_an_old_disk(restarted_names):
     cluster = await restart_bare_majority_with_an_old_disk(restarted_names)
-    await cluster.check_convergence()
+    async with cluster.present_receipts(cluster.nodes["verifier-0"].state):
+        await cluster.check_convergence()
 
 
 @pytest.mark.parametrize("restarted_names", [("verifier-1",), ("verifier-1", "coordinator-0")])

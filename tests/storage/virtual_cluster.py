@@ -15,6 +15,7 @@ from stagewise.storage.errors import LeadershipLostError, LogDamagedError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
+from stagewise.storage.receipts import get_position
 from stagewise.testing.simulator.loop import Process
 from stagewise.transport.peers import Peers
 from tests.storage.records import GENESIS, create_worker, encode_records
@@ -126,6 +127,9 @@ class VirtualCluster:
         """Mirrors that a test has given a forged history."""
         self.reported_worker_ids: list[int] = []
         """One for each append that returned."""
+        self.needs_receipts = False
+        """For each coordinator's next start. This cluster has no workers and no operator, so that
+        by default the rules for disks alone must keep every record."""
         self.leader: str | None = None
         self._next_worker_id = 0
         self._loop = asyncio.get_running_loop()
@@ -161,6 +165,25 @@ class VirtualCluster:
     def isolate_node(self, name: str) -> None:
         for other in (*self.names, "etcd"):
             self.cut_links |= {(name, other), (other, name)}
+
+    @contextlib.asynccontextmanager
+    async def present_receipts(self, state: LedgerState, worker_ids: Sequence[int] | None = None):
+        """Let workers keep joining with the receipt of `state`. The default is all of them."""
+        position = get_position(state)
+        worker_ids = list(state.workers) if worker_ids is None else worker_ids
+
+        async def join_verifiers() -> None:
+            while True:
+                await asyncio.sleep(0.5)
+                for worker_id in worker_ids:
+                    if mirror := self.nodes.get(self.random.choice(self.verifiers)):
+                        mirror.add_receipt(position, create_worker(worker_id).invitation_id)
+
+        task = asyncio.create_task(join_verifiers())
+        try:
+            yield
+        finally:
+            task.cancel()
 
     async def wait_until(self, condition: Callable[[], object], timeout: float = 60) -> float:
         """Return the virtual seconds until `condition` holds."""
@@ -215,7 +238,9 @@ class VirtualCluster:
         peers = Peers(host, config.cluster)
         peers.call = call
         etcd = _RemoteLog(self, name) if self.etcd else None
-        ledger = self.nodes[name] = Ledger(host, config, name, peers, self.logs[name], etcd)
+        ledger = self.nodes[name] = Ledger(
+            host, config, name, peers, self.logs[name], etcd, needs_receipts=self.needs_receipts
+        )
         ledger.on_record = lambda _: self._observe_state(ledger.state)
         while True:
             reported = set(self.reported_worker_ids)

@@ -2,8 +2,8 @@
 
 import click
 
-from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.control import call_leader
+from stagewise.cli.options import outdated_option, pass_run_directory
+from stagewise.deployment.control import call_leader, present_receipt
 from stagewise.deployment.exclusions import repeat_exclusions
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_update import discard_lost_settings
@@ -13,11 +13,13 @@ from stagewise.protocol.status import SetPaused
 
 @click.command("resume")
 @pass_run_directory
-def command(run_directory: RunDirectory) -> None:
+@outdated_option
+def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
     """Resume a run that `stagewise pause` or `stagewise restore` paused.
 
     A restored run first gets the evictions and revocations that DIR knows.
     """
+    present_receipt(run_directory, allows_outdated)
     eviction_count, revocation_count = repeat_exclusions(run_directory)
     if eviction_count or revocation_count:
         click.echo(f"Repeated evictions: {eviction_count:,}. Revocations: {revocation_count:,}.")

@@ -2,7 +2,7 @@
 
 A command goes to every coordinator, and ends with the first confirmation. Its other copies can
 arrive at any later time. So it sends a change only after a reply on the same connection. The first
-request of a connection thus arrives while the command runs, and determines its order.
+reply on a connection is thus sent while the command runs, and determines its order.
 """
 
 from stagewise.protocol.base import Message, RequestError

@@ -67,6 +67,8 @@ logger = logging.getLogger(__name__)
 
 EPOCH_POLL_SECONDS = 0.1
 LEASE_TIMEOUT_SECONDS = 1.0
+ELECTION_TIMEOUT_SECONDS = 4.0
+"""How long a command waits for the election that its receipt has unblocked."""
 RESTART_DELAY_FACTOR = 2
 """After an exception, a standby has this many times `failover_seconds` to take the lead."""
 
@@ -86,6 +88,7 @@ class Coordinator:
         local_log: LocalLog,
         shared_log: Log | None = None,
         locator: Locator | None = None,
+        needs_receipts: bool = True,
     ) -> None:
         self._host = host
         self._config = config
@@ -93,7 +96,15 @@ class Coordinator:
         self._sampler = sampler
         self._peers = Peers(host, config.cluster)
         self._ledger = Ledger(
-            host, config, name, self._peers, local_log, shared_log, sampler.version, locator
+            host,
+            config,
+            name,
+            self._peers,
+            local_log,
+            shared_log,
+            sampler.version,
+            locator,
+            needs_receipts,
         )
         self._leader: Leader | None = None
         self._command_order = CommandOrder()
@@ -217,12 +228,14 @@ class Coordinator:
         get_number = functools.cache(self._command_order.assign_number)
 
         def handle_in_order(message: Message) -> Message | Awaitable[Message]:
-            self._command_order.admit_request(get_number(), message)
+            if not isinstance(message, GetStatus):
+                self._command_order.admit_request(get_number(), message)
             if isinstance(result := self._handle_operator(connection, message), Message):
                 return result
             handler = asyncio.ensure_future(result)
             self._open_requests[handler] = (connection, message)
             handler.add_done_callback(self._open_requests.pop)
+            handler.add_done_callback(lambda _: get_number())
             return handler
 
         if connection.peer_name == "operator":
@@ -250,7 +263,8 @@ class Coordinator:
         if isinstance(message, StartRun):
             return self._start_run(message.run_id)
         if self._leader is None:
-            raise RequestError("not_leader", f"{self._name} does not lead the run")
+            cause = self._ledger.awaits_receipts() and self._ledger.stall_cause
+            raise RequestError("not_leader", cause or f"{self._name} does not lead the run")
         if isinstance(message, GetLedgerState):
             return self._read_current_state(message)
         if isinstance(message, SetPaused):
@@ -273,9 +287,14 @@ class Coordinator:
         """Under load, a leader's lease can lapse until the next replies of the mirrors."""
         is_complete = None if reported_position else True
         with contextlib.suppress(OSError, StorageError):  # Includes the timeout.
-            async with asyncio.timeout(LEASE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(LEASE_TIMEOUT_SECONDS) as timeout:
                 if reported_position is not None:
                     is_complete = await self._ledger.check_reported_position(reported_position)
+                    if is_complete and self._ledger.awaits_receipts():
+                        now = asyncio.get_running_loop().time()
+                        timeout.reschedule(now + ELECTION_TIMEOUT_SECONDS)
+                        while self._leader is None:
+                            await asyncio.sleep(EPOCH_POLL_SECONDS)
                 while self._leader is not None and not self._ledger.has_lease():
                     await asyncio.sleep(EPOCH_POLL_SECONDS)
         if self._ledger.has_conflict():  # The command then reads the verifiers' history instead.

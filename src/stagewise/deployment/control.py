@@ -16,6 +16,7 @@ from stagewise.deployment.stored_status import read_stored_status
 from stagewise.files import replace_file
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.status import (
+    AddVerifiers,
     ChangeRequest,
     ChangeSettings,
     EvictWorker,
@@ -29,6 +30,7 @@ from stagewise.protocol.status import (
 )
 from stagewise.protocol.storage import EncodedLedgerState, GetLedgerState, LedgerPosition
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.receipts import EMPTY_POSITION
 from stagewise.transport.connection import Reply
 from stagewise.transport.peers import Peers, get_coordinator_addresses
 from stagewise.transport.system import create_host
@@ -74,12 +76,10 @@ def call_leader(
     peers = Peers(host, cluster)
     position = read_reported_position(run_directory)
     is_change = isinstance(
-        request, EvictWorker | RevokeInvitations | ChangeSettings | RequestRollback
+        request, EvictWorker | RevokeInvitations | ChangeSettings | RequestRollback | AddVerifiers
     )
-    if isinstance(request, GetStatus):
+    if request == GetStatus():
         request = GetStatus(position)
-    elif not is_change and request != SetPaused(is_paused=False):
-        position = None
     try:
         reply = asyncio.run(
             _call_coordinators(peers, names, request, reply_type, timeout_seconds, position)
@@ -91,7 +91,7 @@ def call_leader(
     has_epoch = not isinstance(request, StartRun)
     if isinstance(reply, RunStatus):
         has_epoch = reply.epoch > 0
-        if reply.ledger_position is not None:
+        if reply.ledger_position is not None and request == GetStatus(position):
             store_reported_position(run_directory, reply.ledger_position)
     elif is_change:
         with contextlib.suppress(DeploymentError):  # Stores the position after the change.
@@ -100,6 +100,13 @@ def call_leader(
         with contextlib.suppress(OSError):  # The directory may be a read-only archive.
             run_directory.mark_started()
     return reply
+
+
+def present_receipt(run_directory: RunDirectory, allows_outdated: bool) -> None:
+    """Unblock an election that waits for receipts. `allows_outdated` does so without one."""
+    request = GetStatus(EMPTY_POSITION if allows_outdated else None)
+    with contextlib.suppress(NoLeaderError):
+        call_leader(run_directory, request, RunStatus, STATUS_TIMEOUT_SECONDS)
 
 
 def request_leader_state(run_directory: RunDirectory) -> LedgerState:

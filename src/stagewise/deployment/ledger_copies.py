@@ -58,11 +58,16 @@ class LedgerCopy:
     colocated_verifiers: tuple[str, ...] | None = ()
     """Of a coordinator. See `CoordinatorStatus`."""
     receipts: tuple[LedgerPosition, ...] = ()
-    """Of a running verifier. See `MirrorStatus`."""
+    worker_positions: tuple[tuple[str, LedgerPosition], ...] = ()
+    """Both are of a running verifier. See `MirrorStatus`."""
     is_copied: bool = False
     """The files are not the node's own, so the node may have continued since they were copied."""
     promised_epoch: int = 0
     has_live_leader: bool = False
+
+    @property
+    def is_voter(self) -> bool:
+        return self.state.length > 0
 
     def get_position(self) -> tuple[int, int]:
         """Return (last epoch, length), by which an election ranks logs."""
@@ -176,6 +181,7 @@ async def _download_summary(peers: Peers, name: str) -> LedgerCopy:
         is_current=status.is_current,
         location=status.location,
         receipts=_select_stable_receipts(status),
+        worker_positions=status.worker_positions,
         promised_epoch=status.promised_epoch,
         has_live_leader=status.is_current and status.live_leader is not None,
     )

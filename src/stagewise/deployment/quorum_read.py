@@ -5,14 +5,15 @@
 
 A record is reported after a quorum of the verifiers and the leader have stored it. The copies
 that a command reaches must include one of those holders, even if one machine's disks are old or
-empty. A verifier learns of a confirmation later, and forgets it in a power loss, so the entries
-beyond its confirmed length count too, provided that no election can discard them.
+empty; see `storage.completeness`. A verifier learns of a confirmation later, and forgets it in a
+power loss, so the entries beyond its confirmed length count too, if no election can discard them.
 """
 
 import asyncio
 import logging
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from itertools import pairwise
 
 from stagewise.config import ClusterConfig
@@ -27,6 +28,12 @@ from stagewise.deployment.reported_position import read_reported_position, store
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Record
 from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
+from stagewise.storage.completeness import (
+    OutsideEvidence,
+    describe_missing_evidence,
+    has_complete_copy,
+    has_current_copy,
+)
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.quorum import Quorum, has_moved
@@ -54,8 +61,11 @@ class LedgerView:
         errors: dict[str, str],
         leader: CoordinatorStatus | None = None,
         reported_position: LedgerPosition | None = None,
+        needs_receipts: bool = True,
     ) -> None:
         """`reported_position` is one that an earlier command has seen."""
+        self._reported_position = reported_position
+        self._needs_receipts = needs_receipts
         self._leader = leader
         self.coordinators: Sequence[CoordinatorStatus] = ()
         """Those that were asked, and answered."""
@@ -90,7 +100,7 @@ class LedgerView:
             if cause := self.conflict or self._describe_copied_sources():
                 return cause
             if not is_outdated:
-                return self._describe_replacement()
+                return self._describe_replacement() or self._describe_missing_evidence()
         names = ", ".join(sorted(copy.name for copy in self._copies if copy.state.length))
         finding = (
             f"the ledger on {names} has {self.state.committed_step_count:,} committed steps, but "
@@ -106,6 +116,14 @@ class LedgerView:
             finding += ", and the run may have replaced a verifier"
         causes = "; ".join(f"{name}: {cause}" for name, cause in self._errors.items())
         return f"the last committed step is unknown: {finding}" + (causes and f" ({causes})")
+
+    def _describe_missing_evidence(self) -> str | None:
+        mirrors = self._select_mirrors(self._copies)
+        if not self._needs_receipts or has_current_copy(self._quorum, mirrors):
+            return None
+        positions = [item for copy in self._copies for item in copy.worker_positions]
+        evidence = OutsideEvidence(self._reported_position, positions, self.coordinators)
+        return describe_missing_evidence(self.state, evidence)
 
     def _describe_copied_sources(self) -> str | None:
         """Nothing in a copy of a node's directory shows whether the run has continued since."""
@@ -291,21 +309,22 @@ class LedgerView:
         ]
         return self._include_holder(witnesses)
 
-    def _include_holder(self, copies: list[LedgerCopy]) -> bool:
-        """Return whether each reported record is in `copies`, even if one machine's are old."""
+    def _select_mirrors(self, copies: list[LedgerCopy]) -> dict[str, LedgerCopy]:
+        """Return the members that have records, by name. One that has moved is not current."""
         quorum = self._quorum
-        current_names = {
-            copy.name
+        return {
+            copy.name: replace(copy, is_current=False)
+            if has_moved([quorum], copy.name, copy.location)
+            else copy
             for copy in copies
-            if copy.is_current and not has_moved([quorum], copy.name, copy.location)
+            if copy.name in quorum.names and copy.is_voter
         }
-        if not quorum.can_confirm(set(quorum.names) - current_names):
-            return True
-        missing_names = set(quorum.names) - {copy.name for copy in copies if copy.state.length}
-        return not quorum.can_confirm(missing_names) and all(
-            self._include_leader(copies, domain)
-            for domain in quorum.list_failure_domains()
-            if quorum.can_confirm(missing_names | (domain - current_names))
+
+    def _include_holder(self, copies: list[LedgerCopy]) -> bool:
+        return has_complete_copy(
+            self._quorum,
+            self._select_mirrors(copies),
+            lambda failed_names: self._include_leader(copies, failed_names),
         )
 
     def _include_leader(self, copies: list[LedgerCopy], failed_names: set[str]) -> bool:
@@ -335,6 +354,7 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
         run_directory.refuse_backup()
     cluster, coordinators = run_directory.read_config().cluster, None
     reported_position = read_reported_position(run_directory)
+    needs_receipts = not run_directory.is_local_run()
     peers = Peers(create_host(run_directory.path, run_directory.load_any_credentials()), cluster)
 
     async def close_peers() -> None:
@@ -348,7 +368,9 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
                 copies, errors = runner.run(collect_copies(run_directory, peers, names))
                 leader = runner.run(request_leader_status(peers, copies))
                 try:
-                    ledger = LedgerView(runner, cluster, copies, errors, leader, reported_position)
+                    ledger = LedgerView(
+                        runner, cluster, copies, errors, leader, reported_position, needs_receipts
+                    )
                 except ConnectionError:  # The verifier with the longest ledger has failed since.
                     if remaining_count == 0:
                         raise

@@ -197,9 +197,13 @@ class RunDirectory:
         run_id, copy_id = run_id or self.load_any_credentials().run_id, self.read_copy_id()
         return f"{run_id}-{copy_id}" if copy_id else run_id
 
+    def is_local_run(self) -> bool:
+        """If so, this directory holds every node and worker of the run."""
+        return self.launcher_directory.exists() and not self.bundles_directory.exists()
+
     def is_stopped_local_run(self) -> bool:
         """If so, a node at one of its addresses belongs to another copy of the directory."""
-        if not self.launcher_directory.exists() or self.bundles_directory.exists():
+        if not self.is_local_run():
             return False
         from stagewise.deployment.node_lock import is_node_running  # Windows has no `fcntl`.
 

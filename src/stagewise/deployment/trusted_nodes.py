@@ -90,7 +90,10 @@ async def serve_coordinator(
             stack.push_async_callback(shared_log.close)
         location = locate_node(get_node_addresses(config.cluster)[name], listen_address)
         locator = SystemLocator(location, shared_log)
-        coordinator = Coordinator(host, config, name, sampler, local_log, shared_log, locator)
+        needs_receipts = not run_directory.is_local_run()
+        coordinator = Coordinator(
+            host, config, name, sampler, local_log, shared_log, locator, needs_receipts
+        )
         output_directory = run_directory.get_monitoring_directory(name)
         monitor = await stack.enter_async_context(
             run_monitor(

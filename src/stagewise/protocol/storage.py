@@ -57,6 +57,8 @@ class MirrorStatus(Message, frozen=True):
     is_restored: bool = False
     coordinator_hosts: tuple[str, ...] = ()
     """As in the mirror's run file."""
+    worker_positions: tuple[tuple[str, LedgerPosition], ...] = ()
+    """The invitation ID and the receipt of each worker that has lately joined without a leader."""
 
     def follows_other(self, coordinator: str, location_hash: str) -> bool:
         """Return whether the live leader is another process than the given one."""

@@ -28,6 +28,12 @@ from stagewise.protocol.storage import (
 from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.announcements import Announcements
 from stagewise.storage.chain import Chain
+from stagewise.storage.completeness import (
+    OutsideEvidence,
+    describe_missing_evidence,
+    has_current_copy,
+    has_receipts,
+)
 from stagewise.storage.entry import parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
@@ -35,7 +41,11 @@ from stagewise.storage.machines import Membership, update_locations
 from stagewise.storage.membership import request_mirror_status
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
-from stagewise.storage.receipts import is_other_restore, lacks_position
+from stagewise.storage.receipts import (
+    PRESENTATION_LIFETIME_SECONDS,
+    is_other_restore,
+    lacks_position,
+)
 from stagewise.storage.unused_epoch import draw_unused_epoch
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.host import Host
@@ -61,6 +71,10 @@ class HistoryConflictError(ElectionBlockedError):
 
 class RecordsLostError(ElectionBlockedError):
     """A worker has proved that more records were confirmed than any reachable log has."""
+
+
+class MissingReceiptsError(ElectionBlockedError):
+    """Nothing outside the restarted nodes has shown that their disks are the latest."""
 
 
 @dataclass(frozen=True)
@@ -89,6 +103,7 @@ class Election:
         witnesses: Witnesses,
         locations: Mapping[str, NodeLocation],
         announcements: Announcements,
+        needs_receipts: bool,
     ) -> None:
         """`locations` has, by name, those that mirrors reported in this node's last epoch."""
         self._host = host
@@ -98,6 +113,9 @@ class Election:
         self._shared_log = shared_log
         self._witnesses = witnesses
         self._announcements = announcements
+        self._needs_receipts = needs_receipts
+        self._operator_position: LedgerPosition | None = None
+        self._operator_deadline = 0.0
         self._locations = dict(locations)
         self._location_hash = witnesses.location.compute_hash()
         self._cluster = cluster
@@ -115,6 +133,11 @@ class Election:
         self._deferred_epochs: list[int] = []
         """Another candidate's epoch for each deferred round since the last candidacy or leader."""
         self._candidacy_error: str | None = None
+
+    def add_operator_position(self, position: LedgerPosition) -> None:
+        """Count `position`, which the local log includes, as the operator's receipt."""
+        self._operator_position = position
+        self._operator_deadline = asyncio.get_running_loop().time() + PRESENTATION_LIFETIME_SECONDS
 
     async def run_round(self, reported_position: LedgerPosition | None) -> ElectionResult | None:
         """Return the result if elected, or None if another coordinator leads or may lead.
@@ -145,9 +168,9 @@ class Election:
             await self._check_announcements(announced)
             await self._check_receipts(statuses, reported_position)
             await self._check_confirmed_heads(statuses)
-            await self._check_other_coordinators(available)
-            await self._refill_shared_log(shared_length, may_truncate=False)
             etcd_addresses = await self._witnesses.resolve_etcd_addresses()
+            await self._check_outside_evidence(available, etcd_addresses)
+            await self._refill_shared_log(shared_length, may_truncate=False)
             await self._check_witnesses(available, etcd_addresses)
         except ElectionBlockedError:
             self._needs_all_replies = True
@@ -209,6 +232,7 @@ class Election:
 
     async def _follow_leader(self, statuses: dict[str, MirrorStatus]) -> None:
         self._grace_start_time = self._evidence_deadline = self._candidacy_error = None
+        self._operator_position = None
         self._deferred_epochs.clear()
         self._locations = {name: item.location for name, item in statuses.items() if item.location}
         followers = {
@@ -299,22 +323,42 @@ class Election:
             f"use `stagewise restore` with {source}"
         )
 
-    async def _check_other_coordinators(self, statuses: dict[str, MirrorStatus]) -> None:
-        """If the mirrors may have lost two disks, only other nodes can show a missing record."""
+    def _collect_receipts(self, statuses: dict[str, MirrorStatus]) -> OutsideEvidence:
+        is_recent = asyncio.get_running_loop().time() < self._operator_deadline
+        return OutsideEvidence(
+            self._operator_position if is_recent else None,
+            [item for status in statuses.values() for item in status.worker_positions],
+        )
+
+    async def _check_outside_evidence(
+        self, statuses: dict[str, MirrorStatus], etcd_addresses: tuple[str, ...]
+    ) -> None:
+        """If a whole quorum may have old or empty disks, no mirror can show a missing record."""
         quorum, now = self._get_quorums()[-1], asyncio.get_running_loop().time()
-        replies = quorum.select_replies(statuses)
-        current_names = {name for name, item in replies.items() if item.is_current}
-        if not quorum.can_confirm(set(quorum.names) - current_names):
+        replies = quorum.select_replies(self._demote_moved_mirrors(statuses))
+        if has_current_copy(quorum, replies):
             return
         is_unproved = len(replies) == len(quorum.names) and quorum.list_critical_sets(replies)
         if self._evidence_deadline is None:
             self._evidence_deadline = now + GRACE_FACTOR * self._failover_seconds
         if is_unproved and quorum.spans_machines and now < self._evidence_deadline:
             raise ElectionBlockedError("waiting briefly for evidence of a later ledger")
-        if not self._chain.state.needs_unused_epoch:  # A restore discards records on purpose.
-            others = await self._witnesses.poll_coordinators()
-            if names := self._witnesses.find_newer_coordinators(others):
-                raise self._create_missing_records_error(names)
+        if self._chain.state.needs_unused_epoch:  # A restore discards records on purpose.
+            return
+        others = await self._witnesses.poll_coordinators()
+        if names := self._witnesses.find_newer_coordinators(others):
+            raise self._create_missing_records_error(names)
+        if not self._needs_receipts:
+            return
+        evidence = self._collect_receipts(statuses)._replace(
+            coordinators=[self._witnesses.get_status(), *others.values()],
+            has_independent_etcd=await self._witnesses.has_independent_etcd(quorum, etcd_addresses),
+        )
+        if cause := describe_missing_evidence(self._chain.state, evidence):
+            raise MissingReceiptsError(
+                f"{cause}: run `stagewise status` on it. If it is lost, and you know that these "
+                "disks are the latest, run `stagewise resume --allow-outdated`"
+            )
 
     async def _check_witnesses(
         self, statuses: dict[str, MirrorStatus], etcd_addresses: tuple[str, ...]
@@ -347,7 +391,8 @@ class Election:
             self._grace_start_time = now
         elif now - self._grace_start_time >= GRACE_FACTOR * self._failover_seconds:
             others = await self._witnesses.poll_coordinators()
-            if await self._witnesses.rule_out_loss(quorums, statuses, others):
+            is_attested = has_receipts(self._chain.state, self._collect_receipts(statuses))
+            if await self._witnesses.rule_out_loss(quorums, statuses, others, is_attested):
                 return max((status.candidacy_epoch + 1 for status in others.values()), default=0)
         quorum = quorums[-1]
         causes = (item.describe_uncertainty(item.select_replies(statuses)) for item in quorums)

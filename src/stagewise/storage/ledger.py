@@ -37,6 +37,7 @@ from stagewise.storage.election import (
     ElectionBlockedError,
     ElectionResult,
     HistoryConflictError,
+    MissingReceiptsError,
     RecordsLostError,
 )
 from stagewise.storage.entry import create_entry
@@ -73,7 +74,9 @@ class Ledger:
         shared_log: Log | None = None,
         data_version: DataVersion | None = None,
         locator: Locator | None = None,
+        needs_receipts: bool = True,
     ) -> None:
+        """`needs_receipts` is false if the workers and the operator share the nodes' one disk."""
         self.on_record: Callable[[AnyRecord], None] = lambda record: None
         """Called for each record that is confirmed after the local log was loaded, on a standby
         too. `state` already includes the record."""
@@ -83,6 +86,7 @@ class Ledger:
         self._peers = peers
         self._shared_log = shared_log
         self._data_version = data_version
+        self._needs_receipts = needs_receipts
         self._log = TimedLog(local_log)
         self._chain = Chain(self._log, lambda record: self.on_record(record))
         locator = locator or ConfiguredLocator(config.cluster, name)
@@ -118,6 +122,9 @@ class Ledger:
     def has_conflict(self) -> bool:
         """Return whether another node's log contradicts `state`, which blocks the election."""
         return isinstance(self._election_error, HistoryConflictError)
+
+    def awaits_receipts(self) -> bool:
+        return isinstance(self._election_error, MissingReceiptsError)
 
     def has_lease(self) -> bool:
         """Return whether this coordinator leads, and cannot have been replaced unknowingly."""
@@ -223,6 +230,8 @@ class Ledger:
         if is_other_restore(position, self.state) or not await lacks_position(
             self._chain, position
         ):
+            if self._election is not None:
+                self._election.add_operator_position(position)
             return True
         self._reported_position = max(self._reported_position or position, position)
         if self._replicator is not None:
@@ -291,7 +300,12 @@ class Ledger:
     async def _wait_for_election(self) -> ElectionResult:
         context = (self._config.cluster, self._name, self._peers, self._chain, self._shared_log)
         election = Election(
-            self._host, *context, self._witnesses, self._next_locations, self._announcements
+            self._host,
+            *context,
+            self._witnesses,
+            self._next_locations,
+            self._announcements,
+            self._needs_receipts,
         )
         self._election, self._next_locations = election, {}
         while True:

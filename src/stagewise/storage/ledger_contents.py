@@ -121,6 +121,8 @@ class LedgerContents(msgspec.Struct):
     """By stage index, the verifiers that stored the last committed step."""
     contributor_counts: list[int] = []
     """By stage index, the workers that uploaded in the last committed step."""
+    last_worker_ids: list[int] = []
+    """The contributors and the auditors of the last committed step."""
     adopted_snapshots: list[BlobId] = []
     """Those that have not expired. No record adopts one twice, so a replaced one is garbage."""
     released_snapshots: list[BlobId] = []

@@ -75,6 +75,7 @@ class LedgerState(LedgerContents):
         """Validate and apply `record`. After a `RecordError` the state is unchanged."""
         validate_record(self, record)
         begins_history = not self.epoch or self.needs_unused_epoch
+        changes_members = isinstance(record, Epoch) and record.verifiers != self.verifiers
         match record:
             case Commit():
                 self._apply_commit(record)
@@ -141,7 +142,7 @@ class LedgerState(LedgerContents):
             self.resumed_step = self.committed_step_count
         self.length += 1
         self.head_hash = entry_hash
-        if begins_history or not isinstance(record, SCHEDULING_RECORDS):
+        if begins_history or changes_members or not isinstance(record, SCHEDULING_RECORDS):
             self.receipt_head = self.epoch, self.length, entry_hash
 
     def _is_operator_change(self, record: Record) -> bool:
@@ -240,6 +241,9 @@ class LedgerState(LedgerContents):
             blob_id for blob_id in snapshots if get_blob_expiry(blob_id) > self.attempt_count
         ]
         self.contributor_counts = [len(stage.contributors) for stage in record.stages]
+        self.last_worker_ids = [
+            *chain.from_iterable(stage.contributors + stage.auditors for stage in record.stages)
+        ]
         self.detectors = [stage.detector for stage in record.stages]
         self.holders = [stage.holders for stage in record.stages]
         contributors = (stage.contributors for stage in record.stages)

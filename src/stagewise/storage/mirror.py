@@ -32,7 +32,12 @@ from stagewise.storage.errors import LedgerConflictError, LogDamagedError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog
 from stagewise.storage.machines import list_coordinator_hosts
-from stagewise.storage.receipts import get_position, is_position_required, lacks_position
+from stagewise.storage.receipts import (
+    PRESENTATION_LIFETIME_SECONDS,
+    get_position,
+    is_position_required,
+    lacks_position,
+)
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.transport.host import Host
 
@@ -82,6 +87,8 @@ class LedgerMirror:
         self._reported = (0, False)
         self._receipts: dict[tuple[str, int, int], LedgerPosition] = {}
         """By invitation ID, history and epoch, the latest proved position, until it is found."""
+        self._presentations: dict[str, tuple[LedgerPosition, float]] = {}
+        """By invitation ID, the last receipt and its time, since a leader's last request."""
         self._error: str | None = None
         """Why a request failed, until the mirror has stored all of the leader's entries again."""
 
@@ -129,6 +136,7 @@ class LedgerMirror:
         """Report `position`, from a worker's receipt, to coordinators and commands."""
         key = invitation_id, position.history_id, position.epoch
         self._receipts[key] = max(self._receipts.get(key, position), position)
+        self._presentations[invitation_id] = position, asyncio.get_running_loop().time()
 
     async def wait_for_position(self, position: LedgerPosition) -> None:
         """Return once `state` includes `position`, or need not include it."""
@@ -205,6 +213,7 @@ class LedgerMirror:
         return self._leader if silent_seconds < self._failover_seconds else None
 
     def _get_status(self) -> MirrorStatus:
+        min_time = asyncio.get_running_loop().time() - PRESENTATION_LIFETIME_SECONDS
         return MirrorStatus(
             incarnation=self._incarnation,
             promised_epoch=self._promise.epoch,
@@ -220,6 +229,11 @@ class LedgerMirror:
             receipts=tuple(dict.fromkeys(self._receipts.values())),
             is_restored=self.state.is_restored,
             coordinator_hosts=self._coordinator_hosts,
+            worker_positions=tuple(
+                (invitation_id, position)
+                for invitation_id, (position, time) in self._presentations.items()
+                if time >= min_time
+            ),
         )
 
     def _check_epoch(self, epoch: int, min_epoch: int) -> None:
@@ -258,6 +272,7 @@ class LedgerMirror:
             await self._chain.scrub_when_due()
         self._leader, self._leader_location_hash = request.coordinator, request.location_hash
         self._leader_contact_time = asyncio.get_running_loop().time()
+        self._presentations.clear()
         is_accepted = request.accepted_incarnation == self._incarnation
         return AppendResult(
             matched_length,

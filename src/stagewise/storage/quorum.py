@@ -19,7 +19,7 @@ from stagewise.transport.peers import get_verifier_addresses, select_members
 LEDGER_CHANNEL = "ledger"
 
 
-class MirrorReply(Protocol):
+class DiskReport(Protocol):
     """What a mirror reports about the history of its disk."""
 
     @property
@@ -27,6 +27,10 @@ class MirrorReply(Protocol):
 
     @property
     def is_current(self) -> bool: ...
+
+
+class MirrorReply(DiskReport, Protocol):
+    """What a running mirror reports to a coordinator."""
 
     @property
     def coordinator_hosts(self) -> tuple[str, ...]: ...
@@ -75,7 +79,7 @@ class Quorum:
         machines = [machine for name, machine in self.machines.items() if name in names]
         return len(machines) >= self.majority and len(set(machines)) > self.spans_machines
 
-    def is_sufficient(self, replies: Mapping[str, MirrorReply]) -> bool:
+    def is_sufficient(self, replies: Mapping[str, DiskReport]) -> bool:
         """Return whether `replies` cover every confirmed record and promise, if no disk is old.
 
         An empty mirror proves nothing, unless every mirror has replied.
@@ -85,13 +89,13 @@ class Quorum:
             self.can_confirm(replies) and not self.can_confirm(set(self.names) - voters)
         )
 
-    def is_certain(self, replies: Mapping[str, MirrorReply]) -> bool:
+    def is_certain(self, replies: Mapping[str, DiskReport]) -> bool:
         """Return whether `replies` suffice even if one machine restarted from an old disk."""
         return self.is_sufficient(replies) and (
             len(replies) == len(self.names) or not self.list_critical_sets(replies)
         )
 
-    def list_critical_sets(self, replies: Mapping[str, MirrorReply]) -> list[set[str]]:
+    def list_critical_sets(self, replies: Mapping[str, DiskReport]) -> list[set[str]]:
         """Return each set of mirrors that may have lost a record that no other reply has.
 
         A set consists of the empty mirrors, and the restarted ones of one machine.
@@ -102,7 +106,7 @@ class Quorum:
         candidates = (empty | (restarted & domain) for domain in self.list_failure_domains())
         return [names for names in candidates if self.can_confirm(missing | names)]
 
-    def describe_uncertainty(self, replies: Mapping[str, MirrorReply]) -> str | None:
+    def describe_uncertainty(self, replies: Mapping[str, DiskReport]) -> str | None:
         """Return the cause and the repair, if a majority replies and that is not certain."""
         if self.is_certain(replies) or len(replies) < self.majority:
             return None

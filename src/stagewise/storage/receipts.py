@@ -16,6 +16,10 @@ from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.identity import derive_secret
 
 TAG_BYTES = 16
+PRESENTATION_LIFETIME_SECONDS = 60.0
+"""How long a presented receipt counts as its owner's latest. Workers retry within 30 s."""
+EMPTY_POSITION = LedgerPosition(0, 0, 0, 0)
+"""Every ledger includes it, so the operator presents it to accept the reachable one."""
 
 
 def get_position(state: LedgerState) -> LedgerPosition:

@@ -359,7 +359,14 @@ class Replicator:
             if max(status.candidacy_epoch, status.confirmed_epoch) > self._epoch:
                 raise LeadershipLostError(f"{name} knows of a later epoch")
         is_safe = await self._witnesses.rule_out_loss(quorums, replies, others)
-        if is_safe and follower.incarnation == incarnation:
+        needs_receipts = not is_safe and await self._witnesses.rule_out_loss(
+            quorums, replies, others, has_receipts=True
+        )
+        if follower.is_accepted or follower.incarnation != incarnation:
+            return
+        if needs_receipts:  # Workers present theirs only while the verifiers have no leader.
+            raise LeadershipLostError("only receipts can show that its machine is not replaced")
+        if is_safe:
             follower.is_accepted = True
             _notify_waiters(self._work_available)
 

@@ -6,7 +6,8 @@ share no machine with those mirrors. A run file proves neither. Each `Epoch` the
 etcd's machines, and a coordinator records on its own disk that it has been current, and where.
 
 The operator can replace all nodes of a machine that is only cut off. A witness therefore does not
-count if it shares one machine with all the mirrors that could have told it of a successor.
+count if it shares one machine with all the mirrors that could have told it of a successor, unless
+receipts show that there is none.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from stagewise.config import ClusterConfig
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import CoordinatorStatus, GetCoordinatorStatus
 from stagewise.storage.chain import Chain
+from stagewise.storage.completeness import has_complete_copy
 from stagewise.storage.entry import decode_checked, encode_checked
 from stagewise.storage.errors import LedgerConflictError
 from stagewise.storage.log import Log
@@ -135,6 +137,7 @@ class Witnesses:
         quorums: Sequence[Quorum],
         replies: Mapping[str, MirrorReply],
         others: Mapping[str, CoordinatorStatus],
+        has_receipts: bool = False,
     ) -> bool:
         """Return whether the local log has every confirmed record, whatever `replies` have lost.
 
@@ -154,12 +157,18 @@ class Witnesses:
         elif not all(status.is_current for status in coordinators):
             # With an empty mirror, an old witness is a second fault, but not an improbable one.
             return False
-        return all(
-            any(witness.covers_mirrors(critical_set, set(members)) for witness in witnesses)
-            for quorum in quorums
-            if not quorum.is_certain(members := quorum.select_replies(replies))
-            for critical_set in quorum.list_critical_sets(members)
-        )
+        if has_receipts:
+            witnesses = [witness._replace(colocated_names=set()) for witness in witnesses]
+
+        def is_complete(quorum: Quorum) -> bool:
+            members = quorum.select_replies(replies)
+            return quorum.is_certain(members) or has_complete_copy(
+                quorum,
+                members,
+                lambda names: any(item.covers_mirrors(names, set(members)) for item in witnesses),
+            )
+
+        return all(map(is_complete, quorums))
 
     def describe_run_file_conflict(self, reply: MirrorReply) -> str | None:
         """Return why an empty mirror does not count. Only its run file can show a successor."""
@@ -250,6 +259,18 @@ class Witnesses:
         with contextlib.suppress(OSError):
             return await self._shared_log.read(head.index, 1) == [head.data]
         return None
+
+    async def has_independent_etcd(self, quorum: Quorum, etcd_addresses: Sequence[str]) -> bool:
+        """Return the value for `OutsideEvidence`. Call it before etcd is refilled."""
+        recorded = self._chain.state.topology.etcd_addresses
+        locations = (self.location, *quorum.locations.values())
+        return (
+            not set(recorded).isdisjoint(etcd_addresses)
+            and all(
+                {*recorded, *etcd_addresses}.isdisjoint(item.ip_addresses) for item in locations
+            )
+            and bool(await self.has_etcd_confirmed_head())
+        )
 
     def _names_other_coordinator(self, reply: MirrorReply) -> bool:
         hosts = reply.coordinator_hosts

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+from collections import deque
 from collections.abc import Callable
 
 from stagewise.coordinator.node import Coordinator
@@ -11,7 +12,7 @@ from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import Genesis, Record
-from stagewise.protocol.status import Applied, EvictWorker, RunStatus
+from stagewise.protocol.status import Applied, EvictWorker, GetStatus, RunStatus
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
@@ -34,6 +35,7 @@ from stagewise.worker.errors import EvictedError, WorkerError
 from stagewise.worker.node import run_worker
 
 _REJOIN_SECONDS = 3.0
+_REPLY_TYPES: dict[type[Message], type[Message]] = {EvictWorker: Done, GetStatus: RunStatus}
 
 
 class Cluster:
@@ -147,7 +149,7 @@ class Cluster:
         """Send one request to every coordinator. By default, it evicts the banned worker."""
 
         async def call_coordinator(coordinator: Machine, request: Message) -> None:
-            reply_type = Done if isinstance(request, EvictWorker) else Applied
+            reply_type = _REPLY_TYPES.get(type(request), Applied)
             with contextlib.suppress(ConnectionError, RequestError):
                 await peers.call(coordinator.name, request, reply_type)
 
@@ -171,12 +173,13 @@ class Cluster:
         pinned_stage = stage_index if self.config.local.pin_workers or attack else None
         invitation = create_invitation(self._credentials, self.config.cluster, pinned_stage, name)
         key = WorkerKey(self.network.world.random.randbytes(SECRET_BYTES))
+        receipts = deque([b""], maxlen=1)
         if attack is not None:
             self.attacks[name] = attack
 
         async def run_node(host: FakeHost) -> None:
             self._record_messages(host.process)
-            await _run_worker(attack, self._exchange, invitation, key, host)
+            await _run_worker(attack, self._exchange, invitation, key, receipts, host)
 
         return Machine(self.network, name, False, run_node)
 
@@ -190,6 +193,7 @@ async def _run_worker(
     exchange: Exchange,
     invitation: Invitation,
     key: WorkerKey,
+    receipts: deque[bytes],
     host: FakeHost,
 ) -> None:
     """Work, and after an eviction keep trying to return with the old key and with new ones."""
@@ -202,7 +206,15 @@ async def _run_worker(
 
     while True:
         with contextlib.suppress(EvictedError):
-            await run_worker(host, invitation, key, create_executor, name=host.process.name)
+            await run_worker(
+                host,
+                invitation,
+                key,
+                create_executor,
+                name=host.process.name,
+                receipt=receipts[0],
+                on_receipt=receipts.append,
+            )
         new_key = WorkerKey(host.random.randbytes(SECRET_BYTES))
         with contextlib.suppress(WorkerError):
             await run_worker(host, invitation, new_key, create_executor, name=host.process.name)

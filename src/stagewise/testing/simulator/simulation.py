@@ -15,8 +15,11 @@ from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
 from stagewise.protocol.framing import FrameKind, encode_frame
 from stagewise.protocol.records import Commit, Record, Refusal
+from stagewise.protocol.status import GetStatus
 from stagewise.protocol.storage import AppendResult
 from stagewise.protocol.worker import Tensors
+from stagewise.storage.completeness import MISSING_EVIDENCE_PREFIX
+from stagewise.storage.receipts import EMPTY_POSITION
 from stagewise.testing.history.checker import MAX_ATTEMPTS_TO_EVICT
 from stagewise.testing.history.events import WorkersImpaired
 from stagewise.testing.history.history import is_gross_attack
@@ -33,6 +36,8 @@ logger = logging.getLogger(__name__)
 
 EPISODE_COUNT = 3
 PROGRESS_TIMEOUT_SECONDS = 120.0
+OPERATOR_DELAY_SECONDS = 30.0
+"""If too few workers have a receipt after a restart, the operator presents one after this time."""
 # An attacker may cause 20 refusals before its eviction.
 MAX_ATTEMPTS_WITHOUT_PROGRESS = 40
 STALL_REPORT_SECONDS = 20.0
@@ -350,10 +355,16 @@ class Simulation:
     ) -> None:
         await self._wait_until(condition, self._fault_end_time - self.world.loop.now)
         max_attempt_count = self.timeline.attempt_count + attempt_limit
-        await self._wait_until(
-            lambda: condition() or self.timeline.attempt_count >= max_attempt_count,
-            PROGRESS_TIMEOUT_SECONDS,
-        )
+        for _ in range(round(PROGRESS_TIMEOUT_SECONDS / OPERATOR_DELAY_SECONDS)):
+            if await self._wait_until(
+                lambda: condition() or self.timeline.attempt_count >= max_attempt_count,
+                OPERATOR_DELAY_SECONDS,
+            ):
+                break
+            if MISSING_EVIDENCE_PREFIX in self._describe_stalls():
+                self._counts["operator_receipt"] += 1
+                # The oldest possible receipt, so that it hides no bug in the quorum rules.
+                self.cluster.start_operator(GetStatus(EMPTY_POSITION))
         if not condition():
             raise ViolationError(
                 "progress", f"expected that {description}; {self._describe_stalls()}"
