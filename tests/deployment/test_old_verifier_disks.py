@@ -10,6 +10,7 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.storage.errors import StorageError
 from stagewise.storage.files import read_state
 from tests.cluster import invoke_command, start_cluster
+from tests.deployment.machines import Machines
 
 
 def pause_run(cluster, run_directory):
@@ -91,3 +92,46 @@ def test_later_ledger_without_blobs_leaves_the_earlier_step(tmp_path, monkeypatc
     assert f"after {old_count} steps" in output
     restored = read_state(tmp_path / "restored/nodes/verifier-0")
     assert restored.stages == read_state(old / verifiers[0]).stages and 0 in restored.evictions
+
+
+def list_holders(status):
+    return [status["stages"][0][role] for role in ("owner", "backup")]
+
+
+def test_earlier_step_is_restored_although_one_stage_has_a_later_one(tmp_path):
+    """Only stage 0 loses both holders. Their old disks are from the middle of a step."""
+    with Machines(tmp_path, 3, "model.stage_count=2", "model.layer_count=2") as machines:
+        machines.start_run()
+        for index in range(2):
+            machines.start_worker(f"worker-{index}", machines.create_invitation())
+        holders = ["verifier-0", "verifier-1"]
+        machines.wait_for_status(lambda status: list_holders(status) == holders)
+        status = machines.wait_for_more_steps(3)
+        machines.kill_nodes()
+        copy_disks(tmp_path, tmp_path / "old", holders)
+        machines.start_nodes()
+        machines.wait_for_more_steps(20)
+        machines.wait_for_status(lambda status: list_holders(status) == holders)
+        machines.wait_for_more_steps(1)
+        latest_count = machines.pause_run()
+        machines.kill_nodes(*holders)
+        copy_disks(tmp_path / "old", tmp_path, holders)
+        machines.start_nodes(*holders)
+        machines.wait_for_status(lambda status: LOST_STEP_ADVICE in status["warnings"])
+        arguments = "backup", machines.operator, "--allow-outdated", "-o"
+        invoke_command(*arguments, tmp_path / "backup")
+        step_count = read_state(tmp_path / "backup").committed_step_count
+        assert status["committed_step_count"] <= step_count < latest_count
+
+        for path in tmp_path.glob("verifier-*/nodes/*/blobs/*"):
+            path.write_bytes(b"damaged")
+        output = invoke_command(*arguments, tmp_path / "damaged", expected_status=1)
+        assert "no earlier committed step is complete" in output
+
+        machines.kill_nodes()
+        machines.copy_bundles()
+        invoke_command("restore", tmp_path / "backup", tmp_path / "verifier-0")
+        machines.start_nodes()
+        machines.wait_for_status(lambda status: status["state"] == "paused")
+        invoke_command("resume", machines.operator)
+        machines.wait_for_more_steps(1)

@@ -52,10 +52,11 @@ def has_receipts(state: LedgerState, evidence: OutsideEvidence) -> bool:
     A majority includes an honest worker, and hostile ones cannot withhold it.
     """
     position = evidence.operator_position
+    # Records of a later restore say nothing about this ledger. An abandoned restore has none.
+    if position is not None and (position.history_id <= state.history_id or not position.length):
+        return True
     presented_count, required_count = _count_workers(state, evidence)
-    return presented_count >= required_count or (
-        position is not None and position.history_id <= state.history_id
-    )
+    return presented_count >= required_count
 
 
 def describe_missing_evidence(state: LedgerState, evidence: OutsideEvidence) -> str | None:
