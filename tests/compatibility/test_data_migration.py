@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stagewise.config import DataSource
 from stagewise.data.errors import DataError
+from stagewise.data.tokenizer import ByteTokenizer
 from stagewise.protocol.data_records import DataVersion
 from tests.compatibility.create_sample_digests import DIGESTS_FILE, hash_samples, write_mixture
 from tests.data.corpora import write_nanogpt_file
@@ -112,3 +113,13 @@ def test_copy_that_trains_on_a_positional_held_out_part_removes_it(config, tmp_p
     np.save(path := tmp_path / "copy.npy", tokens)
     sources = config.data.sources[1], DataSource(path=str(path))
     assert not run.train_revision(replace_data(config, sources=sources)).has_held_out_samples
+
+
+def test_same_tokens_of_another_dtype_keep_their_held_out_part(config, tmp_path_factory):
+    """The exported byte tokenizer, which a derived run uses, writes 16-bit tokens."""
+    (run := create_released_run(["0.5.0"])).start_coordinator(config, 0)
+    directory = tmp_path_factory.mktemp("checkpoint")
+    for name, content in ByteTokenizer().get_files().items():
+        (directory / name).write_bytes(content)
+    config = replace(config, model=replace(config.model, checkpoint=str(directory)))
+    assert hash_samples(run.train_revision(config))[1] == RECORDED["0.5.0"]["digests"][1]

@@ -219,4 +219,4 @@ def test_split_does_not_change_between_releases(tmp_path):
         154578471775518709,
     )
     assert sampler.get_samples(range(3))[:, 0].tolist() == [4359, 4629, 3232]
-    assert sampler.version.fingerprint.startswith("d1f2087092c1d05f")
+    assert sampler.version.fingerprint.startswith("19620543f61cd3c1")

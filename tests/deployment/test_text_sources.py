@@ -58,3 +58,9 @@ def test_edited_text_applies_only_with_the_next_revision(tmp_path):
     assert loss == pytest.approx(json.loads(run.summary_file.read_bytes())["validation_loss"])
     invoke_command("export", run.path, "-o", tmp_path / "model")
     assert (tmp_path / "model/tokenizer.json").exists()
+
+
+def test_empty_source_is_named(tmp_path):
+    (path := tmp_path / "empty.txt").touch()
+    command = "init", tmp_path / "run", f"--set=data.sources={path}"
+    assert "empty.txt" in invoke_command(*command, expected_status=1)

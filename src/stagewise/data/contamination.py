@@ -84,7 +84,7 @@ class _MixtureComparison:
     """Compares sources with one trained mixture."""
 
     def __init__(self, mixture: MixtureSummary) -> None:
-        self._sources = {source.source_id: source for source in mixture}
+        self._sources = {source.identity: source for source in mixture}
         self._by_content = _PassageIndex([item for item in mixture if item.split.is_by_content])
         self._by_position = _PassageIndex(
             [item for item in mixture if not item.split.is_by_content]
@@ -92,10 +92,8 @@ class _MixtureComparison:
         self._held_out_keys = frozenset(key for item in mixture for key in item.held_out_keys)
 
     def restrict_keys(self, source: SourceSummary, clean: CleanKeys) -> None:
-        earlier = self._sources.get(source.source_id)
-        is_member = bool(
-            earlier and earlier.has_tokens_of(source) and earlier.split.includes(source.split)
-        )
+        earlier = source.find_same_tokens(self._sources)
+        is_member = bool(earlier and earlier.split.includes(source.split))
         for index, is_by_content in ((self._by_content, True), (self._by_position, False)):
             if is_member and is_by_content == source.split.is_by_content:
                 continue

@@ -21,7 +21,7 @@ MIN_CACHED_AGE_SECONDS = 3.0
 def hash_tokens(tokens: np.ndarray, file_status: os.stat_result) -> str:
     """Return a hash that is independent of the dtype. `file_status` is of the mapped file."""
     key = ("content", tokens.dtype.str, len(tokens))
-    return compute_cached(lambda: _compute_hash(tokens), file_status, key).hex()
+    return compute_cached_by_status(lambda: _compute_hash(tokens), file_status, key).hex()
 
 
 def hash_file(path: Path) -> str:
@@ -31,17 +31,22 @@ def hash_file(path: Path) -> str:
         with path.open("rb") as file:
             return hashlib.file_digest(file, blake3).digest()  # type: ignore[type-var]
 
-    return compute_cached(compute_hash, path.stat(), "bytes").hex()
+    return compute_cached_by_status(compute_hash, path.stat(), "bytes").hex()
 
 
-def compute_cached(compute: Callable[[], bytes], file_status: os.stat_result, key: object) -> bytes:
-    """Return `compute()`, which depends only on the file's content and on `key`."""
-    if (
-        file_status.st_size < MIN_CACHED_BYTES
-        or time.time() - file_status.st_ctime < MIN_CACHED_AGE_SECONDS
-    ):
+def compute_cached_by_status(
+    compute: Callable[[], bytes], file_status: os.stat_result, key: object
+) -> bytes:
+    if time.time() - file_status.st_ctime < MIN_CACHED_AGE_SECONDS:
         return compute()
-    path = _get_cache_path(repr((get_change_marker(file_status), key)))
+    return compute_cached(compute, file_status.st_size, (get_change_marker(file_status), key))
+
+
+def compute_cached(compute: Callable[[], bytes], input_bytes: int, key: object) -> bytes:
+    """Return `compute()`, which reads `input_bytes` bytes and depends only on `key`."""
+    if input_bytes < MIN_CACHED_BYTES:
+        return compute()
+    path = _get_cache_path(repr(key))
     with contextlib.suppress(OSError):
         return path.read_bytes()
     result = compute()

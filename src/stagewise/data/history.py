@@ -82,14 +82,14 @@ def rewind_periods(
 def _inherit_splits(version: DataVersion, trained: Sequence[MixtureSummary]) -> MixtureSummary:
     """A trained source holds out no more than before, and keeps a positional rule."""
     earlier_sources = {
-        source.source_id: source
+        source.identity: source
         for mixture in (*version.inherited_mixtures, *trained)
         for source in mixture
     }
     summaries = []
     for source in version.summaries:
-        earlier = earlier_sources.get(source.source_id)
-        if earlier and earlier.has_tokens_of(source) and earlier.split.length:
+        earlier = source.find_same_tokens(earlier_sources)
+        if earlier and earlier.split.length:
             fraction = min(source.split.fraction, earlier.split.fraction)
             is_raised = fraction < source.split.fraction
             if not earlier.split.is_by_content or (

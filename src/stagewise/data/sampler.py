@@ -42,9 +42,9 @@ class Sampler:
         self._config = config
         self.text_token_files = text_token_files or {}
         self.sources = open_sources(config, self.text_token_files)
-        self.splitters = [SourceSplitter(source, config) for source in self.sources]
+        self._splitters = [SourceSplitter(source, config) for source in self.sources]
         self.version = replace(
-            compute_data_version(config, self.splitters),
+            compute_data_version(config, self._splitters),
             inherited_mixtures=tuple(inherited_mixtures),
         )
         self._periods: list[DataPeriod] = []
@@ -59,7 +59,7 @@ class Sampler:
         held_out, causes = {}, {}
         for index, clean in enumerate(find_clean_keys(current, trained)):
             try:
-                windows = self.splitters[index].get_held_out_windows(current[index].split, clean)
+                windows = self._splitters[index].get_held_out_windows(current[index].split, clean)
                 held_out[index] = windows
             except NoHeldOutDataError as error:
                 causes[self.sources[index].name] = str(error)
@@ -81,6 +81,14 @@ class Sampler:
             f"{prefix} {first}{f' (and {len(others)} more)' if others else ''}, because {cause}"
             for cause, (first, *others) in names_by_cause.items()
         ]
+
+    def estimate_duplicated_fractions(self) -> dict[str, float]:
+        """Returns, by source name, the fraction of the held-out passages that are also trained."""
+        return {
+            self.sources[index].name: self._splitters[index].estimate_duplicated_fraction()
+            for index in self._held_out
+            if self._periods[-1].summaries[index].split.is_by_content
+        }
 
     def get_samples(self, sample_ids: Sequence[int]) -> np.ndarray:
         """Returns int64 tokens of shape `[len(sample_ids), sequence_length + 1]`."""
@@ -135,7 +143,7 @@ class Sampler:
 
     def _get_training_windows(self, source_index: int, fraction: float) -> Windows:
         split = replace(self._periods[-1].summaries[source_index].split, fraction=fraction)
-        return self.splitters[source_index].get_training_windows(split)
+        return self._splitters[source_index].get_training_windows(split)
 
     def _read_windows(self, requests: list[tuple[Windows, int, str]]) -> np.ndarray:
         """Each request has the position in a pass, and the key of that pass's permutation."""

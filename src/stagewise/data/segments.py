@@ -24,7 +24,7 @@ PASSAGE_LENGTH = 32
 PASSAGE_SAMPLE_SIZE = 4096
 MAX_LENGTH_FACTOR = 4
 """A segment has at most this many times `min_length` tokens, and a shorter document is not cut."""
-CHUNK_TOKEN_COUNT = 1 << 17
+CHUNK_TOKEN_COUNT = 1 << 18
 SEGMENT_DTYPE = np.dtype(
     [("shard_index", "<i4"), ("start", "<i8"), ("stop", "<i8"), ("key", "<u8"), ("is_whole", "?")]
 )
@@ -69,18 +69,17 @@ def scan_shards(shards: Sequence[Shard], min_length: int, key_limit: int) -> Sca
 
 def _scan_shard(shard: Shard, min_length: int, key_limit: int) -> bytes:
     """Each chunk starts at a cut, so the result is independent of `CHUNK_TOKEN_COUNT`."""
-    token_count, start = len(shard.tokens), 0
+    shard, token_count, start = shard.map_index(), len(shard.tokens), 0
     chunk_length = max(CHUNK_TOKEN_COUNT, 4 * MAX_LENGTH_FACTOR * min_length)
     content = bytearray()
     training = held_out = np.empty(0, np.uint64)
+    # New arrays of this size would cause page faults in every chunk.
+    buffer_length = min(token_count, chunk_length + min_length + PASSAGE_LENGTH)
+    buffers = np.zeros((3, buffer_length), np.uint64)
     while start < token_count:
         stop = min(start + chunk_length, token_count)
         origin = max(0, start - min_length - PASSAGE_LENGTH)
-        # The hash of a range is the sum of the hashes of its pairs of adjacent tokens.
-        values = _TOKEN_HASHES.take(shard.tokens[origin:stop].astype(np.uint16))
-        sums = np.zeros(len(values), np.uint64)
-        np.cumsum(values[:-1] * values[1:].byteswap(), out=sums[1:])
-        passage_hashes = sums[PASSAGE_LENGTH - 1 :] - sums[: 1 - PASSAGE_LENGTH]
+        values, sums, passage_hashes = _hash_chunk(shard.tokens[origin:stop], buffers)
         is_candidate = passage_hashes >= KEY_COUNT - KEY_COUNT // min_length
         candidates = np.flatnonzero(is_candidate) + origin + PASSAGE_LENGTH
         boundaries = shard.find_document_boundaries(origin, stop)
@@ -102,6 +101,23 @@ def _scan_shard(shard: Shard, min_length: int, key_limit: int) -> bytes:
         held_out = _merge_samples(held_out, hashes[is_inside])
         start = int(cuts[-1])
     return msgspec.msgpack.encode((content, training.tobytes(), held_out.tobytes()))
+
+
+def _hash_chunk(
+    tokens: np.ndarray, buffers: np.ndarray
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Returns the hashes of the tokens, of the chunk's prefixes, and of its passages.
+
+    The hash of a range is the sum of the hashes of its pairs of adjacent tokens.
+    """
+    values, sums, scratch = buffers[:, : len(tokens)]
+    scratch[:] = tokens.astype(np.uint16, copy=False)
+    _TOKEN_HASHES.take(scratch.view(np.int64), out=values, mode="wrap")
+    scratch[:] = values.view(">u8")
+    scratch[1:] *= values[:-1]
+    np.cumsum(scratch[1:], out=sums[1:])
+    ends = sums[PASSAGE_LENGTH - 1 :]
+    return values, sums, np.subtract(ends, sums[: len(ends)], out=scratch[: len(ends)])
 
 
 def _select_cuts(

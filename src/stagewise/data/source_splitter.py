@@ -57,7 +57,7 @@ class SourceSplitter:
         """Returns the fraction of the held-out passages that the training part has too."""
         scan = self._content.scan
         compared = np.intersect1d(scan.held_out_passages, scan.passage_hashes)
-        if not self.initial_split.is_by_content or len(compared) < MIN_COMPARED_PASSAGE_COUNT:
+        if len(compared) < MIN_COMPARED_PASSAGE_COUNT:
             return 0.0
         return float(np.isin(compared, scan.training_passages).mean())
 

@@ -55,7 +55,14 @@ class MappedFile:
         self.content_hash = hash_tokens(tokens, self._status)
 
     def compute_cached(self, compute: Callable[[], bytes], key: object) -> bytes:
-        return compute_cached(compute, self._status, (self.content_hash, key))
+        """Shares the result among all files with these tokens, such as the copy in a bundle."""
+
+        def compute_checked() -> bytes:
+            result = compute()
+            self.check_unmodified()
+            return result
+
+        return compute_cached(compute_checked, self._status.st_size, (self.content_hash, key))
 
     def check_unmodified(self) -> None:
         """Raises `DataError` if the tokens have changed.
@@ -90,6 +97,9 @@ class Shard:
     """Of the tokens and the document boundaries."""
     file: MappedFile | None = None
     index: MegatronIndex | None = None
+
+    def map_index(self) -> "Shard":
+        return replace(self, index=self.index and self.index.create_mapped_copy())
 
     def find_document_boundaries(self, start: int, stop: int) -> np.ndarray:
         """See `MegatronIndex`. A shard without an index is one document."""
@@ -203,10 +213,7 @@ def _tokenize_files(name: str, files: list[Path], tokenizer: Tokenizer) -> Shard
     """The maps keep the deleted files readable."""
     with tempfile.TemporaryDirectory() as directory:
         prepare_token_file(files, ReadOptions(), tokenizer, path := Path(directory, "text.bin"))
-        shard = _open_token_shard(path)
-        if shard.index is not None:
-            shard.index.keep_mapped()
-    return replace(shard, name=name, file=None)
+        return replace(_open_token_shard(path).map_index(), name=name, file=None)
 
 
 @functools.cache

@@ -84,9 +84,7 @@ def write_text_token_files(run_path: Path, config: RunConfig, is_started: bool) 
             files = find_document_files(path, ReadOptions())[0]
             token_files[path] = directory / _compute_file_name(files, get_tokenizer())
             if not _is_intact(token_files[path]):
-                if sum(file.stat().st_size for file in files) >= MIN_LOGGED_BYTES:
-                    logger.warning("Tokenizing %s into %s.", path, directory)
-                prepare_token_file(files, ReadOptions(), get_tokenizer(), token_files[path])
+                _tokenize_source(path, files, get_tokenizer(), token_files[path])
     return token_files
 
 
@@ -110,6 +108,15 @@ def _compute_file_name(files: list[Path], tokenizer: Tokenizer) -> str:
         hash_encoding(tokenizer),
     )
     return blake3(msgspec.msgpack.encode(description)).hexdigest(NAME_BYTES) + ".bin"
+
+
+def _tokenize_source(path: str, files: list[Path], tokenizer: Tokenizer, token_file: Path) -> None:
+    if sum(file.stat().st_size for file in files) >= MIN_LOGGED_BYTES:
+        logger.warning("Tokenizing %s into %s.", path, token_file.parent)
+    try:
+        prepare_token_file(files, ReadOptions(), tokenizer, token_file)
+    except DataError as error:
+        raise DataError(f"the source {os.path.basename(path)} is unusable: {error}") from error
 
 
 def _is_intact(token_file: Path) -> bool:

@@ -6,13 +6,16 @@ format records the token count, the file size must match it exactly.
 """
 
 import bisect
+import copy
 import struct
 import tokenize
 from pathlib import Path
+from typing import Self
 
 import numpy as np
+from blake3 import blake3
 
-from stagewise.data.content_hash import get_change_marker, hash_file
+from stagewise.data.content_hash import compute_cached_by_status, get_change_marker
 from stagewise.data.errors import DataError
 from stagewise.data.headerless import identify_foreign_content
 
@@ -57,11 +60,19 @@ class MegatronIndex:
             self.token_count = byte_offsets.item(-1) // self.dtype.itemsize + lengths.item(-1)
 
     def compute_hash(self) -> str:
-        return hash_file(self._path)
+        """Omits the byte offsets, which depend on the dtype."""
 
-    def keep_mapped(self) -> None:
-        """Allows the deletion of the file."""
-        self._content = self._map_file()
+        def hash_arrays() -> bytes:
+            lengths, _, first_sequences = (item.view("u1").data for item in self._map_arrays())
+            return blake3(lengths).update(first_sequences).digest()
+
+        return compute_cached_by_status(hash_arrays, self._status, "boundaries").hex()
+
+    def create_mapped_copy(self) -> Self:
+        """Returns an index that keeps its map, so it is faster and outlasts a deletion."""
+        mapped = copy.copy(self)
+        mapped._content = np.asarray(self._map_file())
+        return mapped
 
     def find_document_boundaries(self, start: int, stop: int) -> np.ndarray:
         """Returns sorted token offsets, which include both ends of each document in the range."""

@@ -22,10 +22,9 @@ def find_config_warnings(config: RunConfig, sampler: Sampler) -> Iterator[str]:
 
 
 def _check_duplicates(sampler: Sampler) -> Iterator[str]:
-    fraction, name = max(
-        (item.estimate_duplicated_fraction(), item.source.name) for item in sampler.splitters
-    )
-    if sampler.has_held_out_samples and fraction > MAX_DUPLICATED_FRACTION:
+    fractions = sampler.estimate_duplicated_fractions()
+    name, fraction = max(fractions.items(), key=lambda item: item[1], default=("", 0.0))
+    if fraction > MAX_DUPLICATED_FRACTION:
         yield (
             f"about {fraction:.0%} of the held-out passages of {name} also occur in its training "
             "part, which lowers the held-out loss. Remove the corpus's duplicates."

@@ -1,5 +1,6 @@
 """What the ledger records about the training data."""
 
+from collections.abc import Mapping
 from typing import Literal
 
 import msgspec
@@ -43,8 +44,13 @@ class SourceSummary(msgspec.Struct, frozen=True):
     held_out_keys: tuple[int, ...] = ()
     """Both are the lowest ones, in order. See `data.segments`."""
 
-    def has_tokens_of(self, other: "SourceSummary") -> bool:
-        return self.source_id == other.source_id and self.content_hash in ("", other.content_hash)
+    @property
+    def identity(self) -> str:
+        return self.content_hash or self.source_id
+
+    def find_same_tokens(self, earlier: Mapping[str, "SourceSummary"]) -> "SourceSummary | None":
+        """The keys of `earlier` are each source's `identity`."""
+        return earlier.get(self.identity) or earlier.get(self.source_id)
 
 
 MixtureSummary = tuple[SourceSummary, ...]
