@@ -42,9 +42,27 @@ A command without evidence can therefore accept a revision, and no side file dec
 - A sample is a list of token ranges, and `Shard.find_document_boundaries` reads the `.idx`. An attention mask can follow from both,
   and a loss mask can be a parallel file that is read by the same ranges, under `format_version = 2` of `.meta.json`.
 
+## Measurements
+
+400 seeds of `test_random_revisions_hold_out_no_trained_text`, each with four revisions, had no trained 6-gram in a held-out sample.
+A text run with two revisions, created by 0.5.0 and continued for three steps by both releases, gave the same losses to four decimals.
+
+| First `init` with 2 billion byte tokens, one core | Seconds |
+|---|--:|
+| 0.5.0, which only samples passages | 9.3 to 9.5 |
+| The first version | 17.8 |
+| Now | 10.8 to 11.7 |
+
+On 500 million tokens, in single runs, the scan took 3.8 s. Chunks of 2^18 tokens gave 2.8 s, and larger ones were slower.
+Keeping the index mapped gained 0.6 s with 2^17, and nothing measurable with 2^18. Reused buffers gave 1.7 s, or 3.4 ns a token for about
+eight NumPy passes. A fused kernel might reach 1 ns, but `init` and coordinators load no kernels, and the result is cached.
+The cache's key was the file's status, which a new file lacks for 3 s. With the content hash as the key, a second `init` of 2 GB of text fell from 16.9 to about 3 s.
+
 ## Wrong guesses
 
 - That a content hash alone is enough. Appending one token to every document redraws every key, and 98% of the new held-out part is trained text.
 - That it handles all duplicates. A file without boundaries that contains its text twice still had 9 trained 6-grams in its held-out part,
   from the segment at the junction. Near-duplicates remain a known issue, and `init` estimates them from the same scan.
 - That the ledger's state needs no migration, because it is derived. Nodes store a checkpoint of it, whose key needed a new version.
+- That a source's ID identifies its tokens. It covers the file's bytes, and a derived byte run tokenizes to 16 bits, so it lost the held-out
+  part of an upgraded source. Sources are now matched by a hash that ignores the dtype.
