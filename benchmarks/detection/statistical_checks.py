@@ -70,7 +70,7 @@ def measure_hand_offs(batch: StageBatch, detector: StageDetector, step: int, cou
         [item for item in observations if item.microbatch not in dropped]
         for observations in batch.observe_results(inspector, WORKER_IDS)
     )
-    detector.end_attempt(inspector, forward, backward, [])
+    detector.end_attempt(inspector, forward, backward)
 
 
 def measure_uploads(batch: StageBatch, step: int, counts: dict) -> None:

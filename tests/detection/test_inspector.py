@@ -42,7 +42,7 @@ def run_steps(config, step_count, change_samples=lambda step, samples: samples):
         for index, batch in enumerate(batches):
             detector = StageDetector(batch.codecs.layout, config, b"secret", states[index])
             inspectors.append(inspector := detector.begin_attempt(step, step, batch.replica))
-            detector.end_attempt(inspector, *batch.observe_results(inspector, WORKER_IDS), [])
+            detector.end_attempt(inspector, *batch.observe_results(inspector, WORKER_IDS))
             states[index] = detector.encode_state()
         yield list(zip(batches, inspectors, strict=True))
         pipeline.apply_batch(batches)
@@ -206,4 +206,4 @@ def test_first_baseline_of_a_checkpoint_fits_the_next_step():
         inspector = detector.begin_attempt(step, step, batch.replica)
         cohort = inspector.observe_forward(WORKER_IDS, range(16), inputs, outputs, None)
         assert not select_violations(inspector.find_flags(cohort, True))
-        detector.end_attempt(inspector, cohort, [], [])
+        detector.end_attempt(inspector, cohort, [])

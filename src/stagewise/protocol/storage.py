@@ -57,6 +57,8 @@ class MirrorStatus(Message, frozen=True):
     is_restored: bool = False
     coordinator_hosts: tuple[str, ...] = ()
     """As in the mirror's run file."""
+    worker_positions: tuple[tuple[str, LedgerPosition], ...] = ()
+    """The invitation ID and the receipt of each worker that has lately joined without a leader."""
 
     def follows_other(self, coordinator: str, location_hash: str) -> bool:
         """Return whether the live leader is another process than the given one."""
@@ -204,5 +206,27 @@ class LeaseBlobs(Message, frozen=True):
     """Delete no garbage at all, because the operator has yet to read which blobs it needs."""
 
 
+class ListBlobs(Message, frozen=True):
+    """Operator to verifier. The reply is `BlobListing`."""
+
+
+class BlobListing(Message, frozen=True):
+    """The blobs on a verifier's disk, whether or not they are live and intact."""
+
+    blob_ids: tuple[BlobId, ...]
+
+
+class GetIntactStages(Message, frozen=True):
+    """Verifier to verifier. The reply is `IntactStages`."""
+
+
+class IntactStages(Message, frozen=True):
+    """The stages whose current blobs, after `ledger_length` records, the process has verified."""
+
+    epoch: int
+    ledger_length: int
+    stage_indices: tuple[int, ...]
+
+
 MIRROR_REQUESTS = (GetMirrorStatus, RequestPromise, AppendEntries, ReadEntries, GetLedgerState)
-BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk, GetBlobProgress, LeaseBlobs)
+BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk, GetBlobProgress, LeaseBlobs, ListBlobs)

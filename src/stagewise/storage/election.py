@@ -8,22 +8,17 @@ takeover is short and a coordinator with an unusable disk or etcd link deposes n
 """
 
 import asyncio
-import copy
 from collections.abc import Awaitable, Callable, Collection, Container, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-import msgspec
 from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.records import BlobId
 from stagewise.protocol.storage import (
     AnnounceLedger,
-    EncodedLedgerState,
     Entries,
-    GetLedgerState,
     GetMirrorStatus,
     LedgerPosition,
     MirrorStatus,
@@ -32,17 +27,25 @@ from stagewise.protocol.storage import (
 )
 from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.announcements import Announcements
-from stagewise.storage.blob_presence import collect_current_blobs, find_missing_blobs
 from stagewise.storage.chain import Chain
+from stagewise.storage.completeness import (
+    OutsideEvidence,
+    describe_missing_evidence,
+    has_current_copy,
+    has_receipts,
+)
 from stagewise.storage.entry import parse_entries
-from stagewise.storage.errors import LedgerConflictError, LogDamagedError, RecordError, StorageError
-from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.machines import Membership, update_locations
 from stagewise.storage.membership import request_mirror_status
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
-from stagewise.storage.receipts import is_other_restore, lacks_position
+from stagewise.storage.receipts import (
+    PRESENTATION_LIFETIME_SECONDS,
+    is_other_restore,
+    lacks_position,
+)
 from stagewise.storage.unused_epoch import draw_unused_epoch
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.host import Host
@@ -68,6 +71,10 @@ class HistoryConflictError(ElectionBlockedError):
 
 class RecordsLostError(ElectionBlockedError):
     """A worker has proved that more records were confirmed than any reachable log has."""
+
+
+class MissingReceiptsError(ElectionBlockedError):
+    """Nothing outside the restarted nodes has shown that their disks are the latest."""
 
 
 @dataclass(frozen=True)
@@ -96,6 +103,7 @@ class Election:
         witnesses: Witnesses,
         locations: Mapping[str, NodeLocation],
         announcements: Announcements,
+        needs_receipts: bool,
     ) -> None:
         """`locations` has, by name, those that mirrors reported in this node's last epoch."""
         self._host = host
@@ -105,6 +113,9 @@ class Election:
         self._shared_log = shared_log
         self._witnesses = witnesses
         self._announcements = announcements
+        self._needs_receipts = needs_receipts
+        self._operator_position: LedgerPosition | None = None
+        self._operator_deadline = 0.0
         self._locations = dict(locations)
         self._location_hash = witnesses.location.compute_hash()
         self._cluster = cluster
@@ -122,6 +133,11 @@ class Election:
         self._deferred_epochs: list[int] = []
         """Another candidate's epoch for each deferred round since the last candidacy or leader."""
         self._candidacy_error: str | None = None
+
+    def add_operator_position(self, position: LedgerPosition) -> None:
+        """Count `position`, which the local log includes, as the operator's receipt."""
+        self._operator_position = position
+        self._operator_deadline = asyncio.get_running_loop().time() + PRESENTATION_LIFETIME_SECONDS
 
     async def run_round(self, reported_position: LedgerPosition | None) -> ElectionResult | None:
         """Return the result if elected, or None if another coordinator leads or may lead.
@@ -148,14 +164,13 @@ class Election:
         await self._copy_added_mirrors(available, announced)
         min_epoch = await self._check_quorum(available, errors)
         try:
-            shared_length = await self._adopt_shared_log(statuses)
+            shared_length = await self._adopt_shared_log()
             await self._check_announcements(announced)
             await self._check_receipts(statuses, reported_position)
             await self._check_confirmed_heads(statuses)
-            await self._check_other_coordinators(available)
-            await self._check_own_blobs(statuses)
-            await self._refill_shared_log(shared_length, may_truncate=False)
             etcd_addresses = await self._witnesses.resolve_etcd_addresses()
+            await self._check_outside_evidence(available, etcd_addresses)
+            await self._refill_shared_log(shared_length, may_truncate=False)
             await self._check_witnesses(available, etcd_addresses)
         except ElectionBlockedError:
             self._needs_all_replies = True
@@ -217,6 +232,7 @@ class Election:
 
     async def _follow_leader(self, statuses: dict[str, MirrorStatus]) -> None:
         self._grace_start_time = self._evidence_deadline = self._candidacy_error = None
+        self._operator_position = None
         self._deferred_epochs.clear()
         self._locations = {name: item.location for name, item in statuses.items() if item.location}
         followers = {
@@ -243,7 +259,7 @@ class Election:
         if await self._check_quorum(promises, errors) > epoch:
             raise ElectionBlockedError(f"another coordinator has requested epoch {epoch} or later")
         await self._check_confirmed_heads(promises)
-        await self._refill_shared_log(await self._adopt_shared_log(promises), may_truncate=True)
+        await self._refill_shared_log(await self._adopt_shared_log(), may_truncate=True)
         best_position = max(map(_get_position, promises.values()))
         if self._chain.last_epoch >= epoch or self._get_own_position() < best_position:
             raise ElectionBlockedError(f"another coordinator was elected after epoch {epoch}")
@@ -307,22 +323,42 @@ class Election:
             f"use `stagewise restore` with {source}"
         )
 
-    async def _check_other_coordinators(self, statuses: dict[str, MirrorStatus]) -> None:
-        """If the mirrors may have lost two disks, only other nodes can show a missing record."""
+    def _collect_receipts(self, statuses: dict[str, MirrorStatus]) -> OutsideEvidence:
+        is_recent = asyncio.get_running_loop().time() < self._operator_deadline
+        return OutsideEvidence(
+            self._operator_position if is_recent else None,
+            [item for status in statuses.values() for item in status.worker_positions],
+        )
+
+    async def _check_outside_evidence(
+        self, statuses: dict[str, MirrorStatus], etcd_addresses: tuple[str, ...]
+    ) -> None:
+        """If a whole quorum may have old or empty disks, no mirror can show a missing record."""
         quorum, now = self._get_quorums()[-1], asyncio.get_running_loop().time()
-        replies = quorum.select_replies(statuses)
-        current_names = {name for name, item in replies.items() if item.is_current}
-        if not quorum.can_confirm(set(quorum.names) - current_names):
+        replies = quorum.select_replies(self._demote_moved_mirrors(statuses))
+        if has_current_copy(quorum, replies):
             return
         is_unproved = len(replies) == len(quorum.names) and quorum.list_critical_sets(replies)
         if self._evidence_deadline is None:
             self._evidence_deadline = now + GRACE_FACTOR * self._failover_seconds
         if is_unproved and quorum.spans_machines and now < self._evidence_deadline:
             raise ElectionBlockedError("waiting briefly for evidence of a later ledger")
-        if not self._chain.state.needs_unused_epoch:  # A restore discards records on purpose.
-            others = await self._witnesses.poll_coordinators()
-            if names := self._witnesses.find_newer_coordinators(others):
-                raise self._create_missing_records_error(names)
+        if self._chain.state.needs_unused_epoch:  # A restore discards records on purpose.
+            return
+        others = await self._witnesses.poll_coordinators()
+        if names := self._witnesses.find_newer_coordinators(others):
+            raise self._create_missing_records_error(names)
+        if not self._needs_receipts:
+            return
+        evidence = self._collect_receipts(statuses)._replace(
+            coordinators=[self._witnesses.get_status(), *others.values()],
+            has_independent_etcd=await self._witnesses.has_independent_etcd(quorum, etcd_addresses),
+        )
+        if cause := describe_missing_evidence(self._chain.state, evidence):
+            raise MissingReceiptsError(
+                f"{cause}: run `stagewise status` on it. If it is lost, and you know that these "
+                "disks are the latest, run `stagewise resume --allow-outdated`"
+            )
 
     async def _check_witnesses(
         self, statuses: dict[str, MirrorStatus], etcd_addresses: tuple[str, ...]
@@ -355,7 +391,8 @@ class Election:
             self._grace_start_time = now
         elif now - self._grace_start_time >= GRACE_FACTOR * self._failover_seconds:
             others = await self._witnesses.poll_coordinators()
-            if await self._witnesses.rule_out_loss(quorums, statuses, others):
+            is_attested = has_receipts(self._chain.state, self._collect_receipts(statuses))
+            if await self._witnesses.rule_out_loss(quorums, statuses, others, is_attested):
                 return max((status.candidacy_epoch + 1 for status in others.values()), default=0)
         quorum = quorums[-1]
         causes = (item.describe_uncertainty(item.select_replies(statuses)) for item in quorums)
@@ -550,89 +587,14 @@ class Election:
             f"that are confirmed on {', '.join(holder_names)}"
         )
 
-    async def _adopt_shared_log(self, verifier_names: Collection[str]) -> int:
+    async def _adopt_shared_log(self) -> int:
         """Copy the shared log if it is the best. Return its length."""
         if (log := self._shared_log) is None:
             return 0
         length = await log.get_length()
         if await _read_position(log, length) > self._get_own_position():
-            await self._check_shared_blobs(log, length, verifier_names)
             await self._copy_log("etcd", lambda start: log.read(start, MAX_BATCH_COUNT), length)
         return length
-
-    async def _check_shared_blobs(
-        self, log: Log, length: int, verifier_names: Collection[str]
-    ) -> None:
-        """Refuse to replace a step that the verifiers may have with one that they lack.
-
-        etcd has no blobs, and verifiers delete those that their ledger no longer names.
-        """
-        if not collect_current_blobs(self._chain.state):
-            return
-        state = copy.deepcopy(self._chain.state)
-        try:
-            while state.length < length:
-                entries = parse_entries(state.length, await log.read(state.length, MAX_BATCH_COUNT))
-                if not entries or entries[0].previous_hash != state.head_hash:
-                    return  # `_copy_log` reports the conflict.
-                for entry in entries:
-                    state.apply(entry.decode_record(), entry.hash)
-        except (LogDamagedError, RecordError) as error:
-            raise ElectionBlockedError(f"the ledger of etcd is damaged: {error}") from None
-        await self._check_later_blobs("etcd", state, self._chain.state, verifier_names)
-
-    async def _check_own_blobs(self, statuses: dict[str, MirrorStatus]) -> None:
-        """Like `_check_shared_blobs`, for the local log, if no mirror has its confirmed records.
-
-        A quorum has stored each of these, so that needs an old or empty disk.
-        """
-        lengths = {name: status.length for name, status in statuses.items() if status.length}
-        if not lengths or max(lengths.values()) >= self._chain.confirmed_length:
-            return
-        own_state = self._chain.state
-        if await self._find_missing_blobs(collect_current_blobs(own_state), statuses) == set():
-            return
-        for name in lengths:
-            state = await self._read_mirror_state(name)
-            await self._check_later_blobs(self._name, own_state, state, statuses)
-
-    async def _read_mirror_state(self, name: str) -> LedgerState:
-        request = GetLedgerState()
-        try:
-            async with asyncio.timeout(REQUEST_TIMEOUT_FACTOR * self._failover_seconds):
-                reply = await self._peers.call(name, request, EncodedLedgerState, LEDGER_CHANNEL)
-        except (OSError, RequestError) as error:
-            raise ElectionBlockedError(f"cannot read the ledger of {name}: {error!r}") from None
-        return msgspec.msgpack.decode(reply.data, type=LedgerState)
-
-    async def _check_later_blobs(
-        self, source: str, later: LedgerState, earlier: LedgerState, verifier_names: Collection[str]
-    ) -> None:
-        """Raise unless verifiers have the blobs of `later`, or certainly lack one of `earlier`."""
-        if not (earlier_ids := collect_current_blobs(earlier)):
-            return
-        new_ids = collect_current_blobs(later) - earlier_ids
-        if await self._find_missing_blobs(new_ids, verifier_names) == set():
-            return
-        has_all_replies = set(self._get_quorums()[-1].names) <= set(verifier_names)
-        if has_all_replies and await self._find_missing_blobs(earlier_ids, verifier_names):
-            return
-        raise ElectionBlockedError(
-            f"{source} has a later ledger with {later.committed_step_count:,} committed steps, "
-            "whose blobs the reachable verifiers lack. Adopting it would delete those of the "
-            f"ledger with {earlier.committed_step_count:,}. Start all verifiers with their latest "
-            "disks. If those are lost, use `stagewise restore` with a backup, which "
-            "`stagewise backup --allow-outdated` can make from what remains"
-        )
-
-    async def _find_missing_blobs(
-        self, blob_ids: set[BlobId], verifier_names: Collection[str]
-    ) -> set[BlobId] | None:
-        # A poll ends soon after a quorum has replied, so `verifier_names` can omit distant holders.
-        self._peers.add_verifiers(self._chain.list_memberships()[-1].verifiers)
-        names = {*self._get_quorums()[-1].names, *verifier_names}
-        timeout_seconds = REQUEST_TIMEOUT_FACTOR * self._failover_seconds
-        return await find_missing_blobs(self._peers, names, blob_ids, timeout_seconds)
 
     async def _probe_shared_log(self) -> None:
         """Repeat the first append. An etcd over its quota answers reads, but refuses that."""
