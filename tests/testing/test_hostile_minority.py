@@ -199,7 +199,7 @@ def test_false_reviewers_cannot_keep_an_honest_quorum_from_clearing_its_violatio
 
         def add_violations(inspection, *arguments):
             while pending_ids and inspection._codecs.layout.is_first:
-                inspection.record_flags(pending_ids.pop(), "upload", {0: mock.Mock()})
+                inspection.record_flags(pending_ids.pop(), "upload", {0: mock.MagicMock()})
             flag_results(inspection, *arguments)
 
         with mock.patch.object(Inspection, "flag_results", add_violations):

@@ -1,8 +1,8 @@
 """A task of the last stage whose losses the verifier knows without evaluating any layer.
 
-Its first token is zero and stays zero. The others have one nonzero channel, which is so large that
-the layers' updates vanish beside it. So the first loss is the logarithm of the vocabulary size, and
-the other tokens' logits are a multiple of one column of the head.
+Its first tokens are zero and stay zero. The others have one nonzero channel, which is so large that
+the layers' updates vanish beside it. So the first losses are the logarithm of the vocabulary size,
+and the other tokens' logits are a multiple of one column of the head.
 
 A worker can recognize this task, so it exposes only those that alter their results regardless of
 the input. See journal/stage-of-only-attackers.md.
@@ -12,13 +12,14 @@ import math
 
 import numpy as np
 
+from stagewise.codecs.hand_off import ELEMENTS_PER_OUTLIER
 from stagewise.config import ModelConfig
 from stagewise.detection.hand_offs.sketch import Sketcher
 
 TOKEN_MAGNITUDE = 2.0**40
 """From 2**48 on, a token's norm is not finite in the exact arithmetic."""
 LOSS_TOLERANCE = 1e-3
-"""Relative to the first loss, and for the others to the largest loss that the head allows."""
+"""Relative to the first losses, and for the others to the largest loss that the head allows."""
 LOGIT_TOLERANCE = 2.0**-7
 """Relative to the largest logit, because the verifier's copy of the head can be `bfloat16`."""
 
@@ -28,7 +29,10 @@ def create_known_operands(model: ModelConfig, seed: int) -> tuple[np.ndarray, np
     generator = np.random.default_rng(seed)
     inputs = np.zeros((1, model.sequence_length, model.hidden_size), np.float32)
     channel = generator.integers(model.hidden_size)
-    inputs[:, 1:, channel] = generator.choice((-TOKEN_MAGNITUDE, TOKEN_MAGNITUDE))
+    # Every hand-off codec carries this many nonzero values exactly.
+    count = max(1, inputs.size // ELEMENTS_PER_OUTLIER)
+    start = max(1, model.sequence_length - count)
+    inputs[:, start:, channel] = generator.choice((-TOKEN_MAGNITUDE, TOKEN_MAGNITUDE))
     return inputs, generator.integers(model.vocabulary_size, size=inputs.shape[:2])
 
 
@@ -46,6 +50,7 @@ def are_known_losses_right(
     logits = np.sign(token[channel]) * sketcher.compute_channel_logits(channel)
     expected = np.logaddexp.reduce(logits) - logits[labels[0]]
     tolerance = LOSS_TOLERANCE * sketcher.max_loss + LOGIT_TOLERANCE * np.abs(logits).max()
-    first_error = abs(losses[0] - math.log(model.vocabulary_size))
-    is_first_right = first_error <= LOSS_TOLERANCE * math.log1p(model.vocabulary_size)
-    return bool(is_first_right and (np.abs(losses - expected)[1:] <= tolerance).all())
+    is_zero = inputs[0, :, channel] == 0
+    errors = np.abs(losses - np.where(is_zero, math.log(model.vocabulary_size), expected))
+    zero_tolerance = LOSS_TOLERANCE * math.log1p(model.vocabulary_size)
+    return bool((errors <= np.where(is_zero, zero_tolerance, tolerance)).all())
