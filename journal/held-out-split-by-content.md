@@ -66,3 +66,5 @@ The cache's key was the file's status, which a new file lacks for 3 s. With the 
 - That the ledger's state needs no migration, because it is derived. Nodes store a checkpoint of it, whose key needed a new version.
 - That a source's ID identifies its tokens. It covers the file's bytes, and a derived byte run tokenizes to 16 bits, so it lost the held-out
   part of an upgraded source. Sources are now matched by a hash that ignores the dtype.
+- That `Unpinning` could go with the other code for earlier releases. Without it, no worker of a 0.3.0 run can move, and a stage that loses
+  its workers stalls (`test_workers_that_enrolled_without_is_pinned_move`). Only the invitation has the missing field, so the record is its migration.

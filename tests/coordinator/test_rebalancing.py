@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 
 from stagewise.config import ModelConfig
-from stagewise.coordinator.enrolment import create_identities
+from stagewise.coordinator.enrolment import create_identities, list_unpinned_workers
 from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
 from stagewise.protocol.records import (
     Enrolment,
@@ -102,6 +102,15 @@ def test_pinned_workers_stay():
     assert not pinned.advance_time(100)
     with pytest.raises(RecordError, match="pinned"):
         pinned.state.apply(Rebalance((WorkerMove(7, 0, b""),)))
+
+
+def test_only_its_own_invitation_without_a_stage_unpins_a_worker():
+    applications = [
+        Application((0).to_bytes(2), "0", None, ""),
+        Application((1).to_bytes(2), "1", 0, ""),
+        Application((2).to_bytes(2), "0", None, ""),
+    ]
+    assert list_unpinned_workers(applications, Run(1, 3, is_pinned=True).state) == (0,)
 
 
 def test_speed_and_state_do_not_select_the_worker_that_moves():

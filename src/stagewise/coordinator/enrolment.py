@@ -48,6 +48,18 @@ def create_identities(
     return tuple(identities.values())
 
 
+def list_unpinned_workers(
+    applications: Iterable[Application], ledger: LedgerState
+) -> tuple[int, ...]:
+    """Return the ID of each pinned worker whose own invitation turns out to name no stage."""
+    return tuple(
+        worker.worker_id
+        for application in applications
+        if (worker := ledger.workers_by_key.get(application.public_key))
+        and worker.needs_unpinning(application.invitation_id, application.stage_index)
+    )
+
+
 def bind_invitations(applications: Iterable[Application], ledger: LedgerState) -> dict[str, int]:
     """Return the worker ID for each unused invitation that an eligible key has presented."""
     return {

@@ -10,6 +10,7 @@ from stagewise.config import RunConfig
 from stagewise.coordinator.enrolment import (
     bind_invitations,
     create_identities,
+    list_unpinned_workers,
 )
 from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
 from stagewise.coordinator.renaming import RenameLimiter
@@ -19,6 +20,7 @@ from stagewise.protocol.records import (
     InvitationBinding,
     Rebalance,
     Renaming,
+    Unpinning,
     WorkerMove,
 )
 from stagewise.protocol.trusted import Application, StageReport
@@ -63,6 +65,8 @@ class WorkerRegistry:
             await self._ledger.append(InvitationBinding(worker_ids))
         if names := self._rename_limiter.take_names(applications, state):
             await self._ledger.append(Renaming(names))
+        if unpinned_ids := list_unpinned_workers(applications, state):
+            await self._ledger.append(Unpinning(unpinned_ids))
 
     async def move_workers(self, config: RunConfig) -> bool:
         """Return whether any move was due. No attempt may be open."""

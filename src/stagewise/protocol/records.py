@@ -67,7 +67,11 @@ class WorkerIdentity(msgspec.Struct, frozen=True):
     name: str
     """Untrusted text, as of the enrolment. `LedgerState.get_worker_name` has the current name."""
     is_pinned: bool = True
-    """Whether its invitation names a stage. Release 0.3.0 did not record it."""
+    """Whether its invitation names a stage. Release 0.3.0 did not record it: see `Unpinning`."""
+
+    def needs_unpinning(self, invitation_id: str, stage_index: int | None) -> bool:
+        """Return whether an invitation with these fields shows that `is_pinned` is wrong."""
+        return self.is_pinned and invitation_id == self.invitation_id and stage_index is None
 
 
 class WorkerMove(msgspec.Struct, frozen=True):
@@ -194,7 +198,7 @@ class Renaming(Record, frozen=True):
 
 
 class Unpinning(Record, frozen=True):
-    """Clears `is_pinned`. Only the ledgers of releases 0.4.0 and 0.5.0 have this record."""
+    """Workers of release 0.3.0 presented their invitations again, and these name no stage."""
 
     worker_ids: tuple[int, ...]
 

@@ -298,6 +298,8 @@ def _is_pending(application: Application, ledger: LedgerState) -> bool:
     worker = ledger.workers_by_key.get(application.public_key)
     if worker and worker.worker_id in ledger.evictions:
         return False
+    if worker and worker.needs_unpinning(application.invitation_id, application.stage_index):
+        return True
     return application.invitation_id not in ledger.used_invitation_ids
 
 
