@@ -35,6 +35,13 @@ class FirstAttack(msgspec.Struct, frozen=True):
 
 def extend_attack_plan(plan: AttackPlan, arguments: Sequence[str], config: RunConfig) -> AttackPlan:
     """Place the arguments that `plan` does not have yet. Existing attackers keep their attacks."""
+    for text in plan.attacks.values():
+        try:
+            parse_attack_spec(text)
+        except AttackSpecError as error:
+            raise DeploymentError(
+                f"the run's launcher/attacks.json is unusable: {error}"
+            ) from error
     slot_count = config.local.workers_per_stage
     try:
         specs = [parse_attack_spec(argument) for argument in arguments]
