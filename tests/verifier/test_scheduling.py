@@ -192,6 +192,7 @@ def test_p9_late_probes_give_no_failure(monkeypatch):
         harness.run_steps(20)
         worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
         initial_count = harness.totals.state.committed_step_counts[worker_id]
+        failed_ids.clear()
         harness.run_steps(100)
         harness.run_until(lambda: probed_ids.count(worker_id) >= 3)
         assert harness.totals.state.committed_step_counts[worker_id] == initial_count
