@@ -8,8 +8,7 @@ Prints two figures for the links that `stagewise local` draws from the seed:
   flight. No schedule with these codecs and this participation is faster.
 - `queue_model`: this scheduler, with queues at every link and device. Verifiers compute instantly.
 
-Both model one auditor that downloads only the operands, as in release 0.4.0. The default is four
-auditors that also download the results and the upload, so both times are too low.
+Auditors download a share's operands while its upload is in transit, and return digests.
 """
 
 import argparse
@@ -25,16 +24,19 @@ from mixed_links import draw_mixed_link
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.deployment.run_file import load_config
+from stagewise.detection.auditor_count import compute_auditor_count
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.membership import compute_quorum
 from stagewise.launcher.topology import MEGABIT, draw_worker_link, format_worker_name
 from stagewise.model.layout import create_layout
 from stagewise.testing.simulator.world import World
 from stagewise.transport.link import LinkProfile
-from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE
-from stagewise.verifier.attempt.auditors import RESERVE_WEIGHT
-from stagewise.verifier.scheduling.link import BULK_WINDOW, MIN_SLICE_SECONDS
+from stagewise.verifier.audits.draw import RESERVE_WEIGHT, SLOWNESS_EXPONENT, compute_max_weight
+from stagewise.verifier.scheduling.link import BULK_WINDOW
 from stagewise.verifier.scheduling.pool import WorkerPool
-from stagewise.verifier.scheduling.routing import Router, select_rotating
+from stagewise.verifier.scheduling.routing import Router
+from stagewise.verifier.scheduling.selection import ROTATION_FRACTION
+from stagewise.verifier.scheduling.timing import MIN_SLICE_SECONDS
 from stagewise.worker import costs
 
 UPDATE_LOG_BYTES_PER_PARAMETER = 1.07
@@ -63,10 +65,8 @@ class Worker:
         self.latency_seconds = (
             link.round_trip_seconds + stage.hand_off_size / self.downlink + stage.pass_seconds
         )
-        self.gradient_seconds = costs.WEIGHT_GRADIENT_PASS_COUNT * stage.pass_seconds
         self.hand_off_seconds = 0.0
         self.last_admitted_attempt = -1
-        self.audit_count = 0
         self.delta_download = None
         self._stage, self._round_trip_seconds = stage, link.round_trip_seconds
         self._queues = Queue(), Queue(), Queue()
@@ -82,6 +82,10 @@ class Worker:
         for queue, seconds in zip(self._queues, durations, strict=True):
             time = queue.serve(time, seconds)
         await asyncio.sleep(time + self._round_trip_seconds - now)
+
+    def predict_download_seconds(self, size: float) -> float:
+        backlog_seconds = max(0.0, self._queues[0].free_time - asyncio.get_running_loop().time())
+        return backlog_seconds + size / self.downlink
 
     async def call_in_slices(self, request_size: float, pass_count: float, reply_size: float):
         seconds = request_size / self.downlink + reply_size / self.uplink
@@ -118,10 +122,16 @@ class Stage:
         self.workers.sort(key=lambda worker: -worker.uplink)
         self.active_count = math.ceil(config.scheduling.participation * len(slots))
         self._audit_fraction = config.verification.audit_fraction
+        quorum = compute_quorum(len(slots), len(slots), config.verification)
+        self.auditor_count = compute_auditor_count(config.verification, quorum.size, len(slots) - 1)
         self._generator = random.Random(index)
 
     def draw_route(self, number: int, microbatch_count: int) -> list[Worker]:
-        active = select_rotating(self.workers, self.active_count, self.capacity.depth > 1)
+        count = self.active_count
+        margin = round(ROTATION_FRACTION * count) * (self.capacity.depth > 1)
+        alternating = self.workers[count - margin : count + margin]
+        alternating.sort(key=lambda worker: worker.last_admitted_attempt)
+        active = [*self.workers[: count - margin], *alternating[:margin]]
         for worker in active:
             worker.last_admitted_attempt = number
         self.capacity.set_upload_budget(active, free_seconds=0.0)
@@ -132,28 +142,32 @@ class Stage:
         shares = collections.Counter(route)
 
         async def collect_share(worker: Worker, size: int) -> None:
-            pass_count = costs.WEIGHT_GRADIENT_PASS_COUNT * size
-            await worker.call_in_slices(0, costs.ENCODING_PASS_COUNT, 0)
+            await worker.call(0, costs.ENCODING_PASS_COUNT, 0)
             codec = self.capacity.choose_gradient_codec(worker, is_early=True)
-            await worker.call_in_slices(0, 0, self.upload_sizes[codec])
-            group_count = min(size, max(2, math.ceil(size / MAX_GROUP_SIZE)))
-            await worker.call_in_slices(0, pass_count * (1 - 1 / group_count), self.result_size)
-            await asyncio.gather(*(audit_group(size / group_count) for _ in range(group_count)))
+            auditors = draw_auditors(worker, 2 * size * self.hand_off_size)
+            await asyncio.gather(
+                worker.call_in_slices(0, 0, self.upload_sizes[codec]),
+                *(audit_share(auditor, size) for auditor in auditors),
+            )
 
-        async def audit_group(size: float) -> None:
+        def draw_auditors(claimant: Worker, request_size: float) -> list[Worker]:
             if self._generator.random() >= self._audit_fraction:
-                return
-            speeds = [item.downlink / (1 + item.audit_count) for item in self.workers]
-            median = statistics.median(speeds)
-            weights = [
-                min(1, speed / median) ** 3 * (1 if item in shares else RESERVE_WEIGHT)
-                for item, speed in zip(self.workers, speeds, strict=True)
-            ]
-            auditor = self._generator.choices(self.workers, weights)[0]
-            auditor.audit_count += 1
-            request_size = (2 * size + 1) * self.hand_off_size
-            await auditor.call(request_size, AUDIT_PASS_COUNT * size, request_size / 32)
-            auditor.audit_count -= 1
+                return []
+            peers = [item for item in self.workers if item is not claimant]
+            seconds = {item: item.predict_download_seconds(request_size) for item in peers}
+            median = statistics.median(seconds.values())
+            weights = {
+                item: min(1, median / seconds[item]) ** SLOWNESS_EXPONENT
+                * (1 if item in shares else RESERVE_WEIGHT)
+                for item in peers
+            }
+            limit = compute_max_weight(list(weights.values()))
+            peers.sort(key=lambda item: self._generator.expovariate(min(weights[item], limit)))
+            return peers[: self.auditor_count]
+
+        async def audit_share(auditor: Worker, size: int) -> None:
+            await auditor.call_in_slices(2 * size * self.hand_off_size, AUDIT_PASS_COUNT * size, 0)
+            await auditor.call(0, costs.ENCODING_PASS_COUNT, 0)
 
         await asyncio.gather(*(collect_share(*item) for item in shares.items()))
 
@@ -165,7 +179,8 @@ class Stage:
 def compute_bound(stage: Stage, config: RunConfig) -> float:
     count, active = config.training.microbatch_count, stage.workers[: stage.active_count]
     uploaded = 2 * count * stage.result_size + len(active) * min(stage.upload_sizes.values())
-    sent = (4 + 2 * config.verification.audit_fraction) * count * stage.hand_off_size
+    audit_count = config.verification.audit_fraction * stage.auditor_count
+    sent = (4 + 2 * audit_count) * count * stage.hand_off_size
     sent += len(stage.workers) * stage.delta_size + stage.log_size
     return max(uploaded / sum(worker.uplink for worker in active), sent / stage.rate)
 

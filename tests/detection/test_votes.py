@@ -7,7 +7,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stagewise.config import VerificationConfig
-from stagewise.detection.auditor_count import compute_auditor_count, compute_collusion_probability
+from stagewise.detection.auditor_count import (
+    compute_auditor_count,
+    compute_collusion_probability,
+    describe_collusion_risk,
+)
 from stagewise.detection.membership import compute_quorum
 from stagewise.detection.violators import Results, Violators
 from stagewise.detection.votes import Vote
@@ -111,3 +115,18 @@ def test_p7_violations_of_tainted_microbatches_stop_counting():
     assert 0 in violators
     violators.record_refusal(5, tainted=[10])
     assert 0 not in violators
+
+
+@pytest.mark.parametrize(
+    ("settings", "worker_count", "expected_text"),
+    [
+        ({}, 30, "0% with 3 hostile, and 2.23% with 10 hostile"),
+        ({"auditor_count": "quorum"}, 30, "0% with 3 hostile, and 0% with 10 hostile"),
+        ({"auditor_count": 1}, 30, "9.66% with 3 hostile"),
+        ({"audit_fraction": 0.5}, 30, "50% with 3 hostile"),
+        ({}, 2, "up to 0% with 1 hostile."),
+        ({"min_live_workers": 1}, 1, "has no auditor"),
+    ],
+)
+def test_described_risk_follows_the_settings(settings, worker_count, expected_text):
+    assert expected_text in describe_collusion_risk(VerificationConfig(**settings), worker_count)

@@ -40,6 +40,7 @@ from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirect
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
+from stagewise.detection.auditor_count import describe_collusion_risk
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
 from stagewise.protocol.settings import flatten_config
 
@@ -195,6 +196,7 @@ def command(
             f"separately, so the exported model has {added_count:,} more parameters.\n"
         )
     _print_requirements(config)
+    click.echo(describe_collusion_risk(config.verification, config.local.workers_per_stage))
     if added_verifiers:
         click.echo(ADDITION_STEPS.format(directory=run_directory.path))
     else:

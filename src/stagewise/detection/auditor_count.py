@@ -6,8 +6,11 @@ See journal/colluding-auditors.md.
 import math
 
 from stagewise.config import VerificationConfig
+from stagewise.detection.membership import compute_quorum
 
 DEFAULT_AUDITOR_COUNT = 4
+MAX_WEIGHT_RATIO = 1.4
+"""Of an auditor's weight to the mean. Workers control their links, and with them their weights."""
 MAX_COLLUSION_PROBABILITY = 0.02
 """That a uniform draw selects only allies of the claimant, if a third of the stage is hostile.
 Another `verification.auditor_count` changes its logarithm in proportion."""
@@ -35,4 +38,28 @@ def compute_collusion_probability(
     hostile_draw_count = math.comb(max(0, colluder_count - 1), auditor_count)
     return hostile_draw_count / max(
         1, hostile_draw_count, math.comb(candidate_count, auditor_count)
+    )
+
+
+def describe_collusion_risk(config: VerificationConfig, worker_count: int) -> str:
+    """Bound the risk for a hostile tenth and third, whose links give them the highest weight."""
+    quorum = compute_quorum(worker_count, worker_count, config)
+    count = compute_auditor_count(config, quorum.size, worker_count - 1)
+    if worker_count < quorum.size:
+        return "A stage's only worker has no auditor, so its forgeries can be committed."
+    risks = []
+    for colluder_count in sorted({math.ceil(worker_count / 10), quorum.size - 1}):
+        risk = _compute_weighted_probability(count, colluder_count - 1, worker_count - 1)
+        risk = 1 - config.audit_fraction * (1 - risk)
+        risks.append(f"{100 * risk:.3g}% with {colluder_count} hostile")
+    return (
+        f"Auditors of each share: {count} of a stage's {worker_count} workers. By calculation, a "
+        f"worker's first forgery is committed in up to {', and '.join(risks)}."
+    )
+
+
+def _compute_weighted_probability(auditor_count: int, ally_count: int, peer_count: int) -> float:
+    return math.prod(
+        max(0, ally_count - index) / (peer_count / MAX_WEIGHT_RATIO - index)
+        for index in range(auditor_count)
     )

@@ -44,7 +44,7 @@ LOST_OWNER_SECONDS = 90.0
 RECEIPT_INTERVAL_SECONDS = 1.0
 # A worker that cannot reach its owner joins other verifiers up to twice a second.
 MAX_JOIN_BURST_COUNT, MAX_JOINS_PER_SECOND = 40, 4.0
-# A session costs the measurement of the link, a shadow share, and perhaps a download.
+# A session costs the measurement of the link, a probe, and perhaps a download.
 MAX_SESSION_BURST_COUNT, MAX_SESSIONS_PER_SECOND = 20, 0.5
 REFUSAL_DELAY_SECONDS = 0.5
 

@@ -4,12 +4,11 @@ import random
 import statistics
 from collections.abc import Sequence
 
+from stagewise.detection.auditor_count import MAX_WEIGHT_RATIO
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 
-MAX_WEIGHT_RATIO = 1.4
-"""Of an auditor's weight to the mean. Workers control their links, and with them their weights."""
 RESERVE_WEIGHT = 4
 """Workers without admitted work are drawn more often, but not always: they may be the colluders."""
 MIN_AUDIT_SECONDS = 0.01
@@ -44,7 +43,7 @@ def weigh_auditors(
         * (1 if link.worker_id in pool.selection.links else RESERVE_WEIGHT)
         for link in links
     }
-    max_weight = _compute_max_weight(list(weights.values()))
+    max_weight = compute_max_weight(list(weights.values()))
     return {link: min(weight, max_weight) for link, weight in weights.items()}
 
 
@@ -55,7 +54,7 @@ def _predict_audit_seconds(link: WorkerLink, cost: RequestCost) -> float:
     return MIN_AUDIT_SECONDS + own_seconds + link.compute_backlog_seconds()
 
 
-def _compute_max_weight(weights: list[float]) -> float:
+def compute_max_weight(weights: list[float]) -> float:
     """Return the limit that is `MAX_WEIGHT_RATIO` times the mean of the limited `weights`."""
     descending = sorted(weights, reverse=True)
     for limited_count, weight in enumerate(descending):
