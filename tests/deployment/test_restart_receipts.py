@@ -5,7 +5,10 @@ import shutil
 
 import pytest
 
+from stagewise.deployment.control import request_change
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
+from stagewise.protocol.status import AddVerifiers, VerifiersAdded
 from stagewise.storage.completeness import MISSING_EVIDENCE_PREFIX
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines, wait_until
@@ -67,7 +70,8 @@ def test_operators_receipt_includes_an_addition_of_verifiers(machines, tmp_path)
     machines.start_nodes("verifier-1")
     wait_until(lambda: is_running(machines.operator, "verifier-1"))
     machines.wait_for_status(lambda status: status["leader_unix_time"])
-    invoke_command("configure", machines.operator)
+    operator = RunDirectory(machines.operator)  # `configure` could also record settings.
+    request_change(operator, AddVerifiers(operator.read_config().cluster.verifiers), VerifiersAdded)
     machines.kill_nodes(*machines.processes)
     for name in machines.names:
         machines.replace_disk(name, tmp_path / "old" / name)
