@@ -16,8 +16,9 @@ import torch
 
 from stagewise.codecs.conformance import find_codec_mismatch
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
-from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
+from stagewise.codecs.residual import ResidualCodec
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.numerics.buffers import allocate_floats
@@ -37,6 +38,7 @@ SHAPES = {
 }
 MICROBATCH_COUNT, UPLOAD_COUNT = 43, 3
 """Of one worker in a step, audits included."""
+SHARE_SIZE = 256 / 30
 
 
 def measure_duration(description: str, function: Callable[[], object]) -> float:
@@ -69,6 +71,18 @@ def measure_hand_off(model: ModelConfig, name: str, device: torch.device) -> flo
     return seconds + measure_duration("  decode", lambda: codec.decode(payloads, device))
 
 
+def measure_residual(model: ModelConfig, name: str) -> float:
+    hand_off = HandOffCodec(name, model.sequence_length, model.hidden_size)
+    inputs, updates = torch.randn(2, 1, model.sequence_length, model.hidden_size)
+    codec, references = ResidualCodec(hand_off.format), hand_off.encode(inputs)
+    results = codec.compress(outputs := hand_off.encode(inputs + 0.2 * updates), references)
+    print(
+        f"result with an update of 20%: {8 * len(results[0]) / inputs.numel():.3f} bits per value"
+    )
+    measure_duration("  decompress", lambda: codec.decompress(results, references))
+    return measure_duration("  compress", lambda: codec.compress(outputs, references))
+
+
 def measure_gradient(layout: StageLayout, name: str, gradient: torch.Tensor) -> float:
     codec, expected = GradientCodec(layout, name), gradient.cpu()
     payload = codec.encode(gradient, 1)
@@ -99,7 +113,7 @@ def main() -> None:
     parser.add_argument("--shape", choices=SHAPES, default="home")
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--device", type=torch.device, default="cpu")
-    parser.add_argument("--hand-off", default=CompressionConfig().hand_off)
+    parser.add_argument("--hand-off", choices=BIT_COUNTS, default=CompressionConfig().hand_off)
     parser.add_argument("--uploads", nargs="+", choices=INTEGER_CODECS, default=INTEGER_CODECS)
     arguments = parser.parse_args()
     torch.set_num_threads(arguments.threads)
@@ -111,6 +125,7 @@ def main() -> None:
     patterns = gradient.view(torch.int32)
     measure_duration("read the gradient", patterns.numpy().max if gradient.is_cpu else patterns.max)
     seconds = 2 * MICROBATCH_COUNT * measure_hand_off(layout.model, arguments.hand_off, device)
+    seconds += 2 * SHARE_SIZE * measure_residual(layout.model, arguments.hand_off)
     seconds += measure_delta(layout, gradient)
     upload_seconds = [measure_gradient(layout, name, gradient) for name in arguments.uploads]
     seconds += UPLOAD_COUNT * statistics.median(upload_seconds)
