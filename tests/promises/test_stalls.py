@@ -231,7 +231,8 @@ def test_worker_that_delivers_nothing_soon_gets_no_admitted_work(tmp_path, attac
     with RecordedCluster(tmp_path, [f"{attack},stage=1"], steps=30, workers_per_stage=4) as cluster:
         status = cluster.wait_until_finished()
         (attacker,) = read_attack_plan(cluster.run_directory).attacks
-    assert find_worker(status, attacker).state != "evicted"
+    # An empty payload claims that the result is not finite, which an audit refutes.
+    assert (find_worker(status, attacker).state == "evicted") == attack.endswith("Decline")
     steps = check_history(cluster).timeline.steps
     assert all(step.commit.admitted_count == 16 for step in steps[-10:])
 
