@@ -125,10 +125,13 @@ def test_one_forged_block_is_never_committed(sends_true_digests):
     assert_evicted_without_damage(result)
 
 
-def test_one_wrong_value_of_a_large_share_is_never_committed():
+@pytest.mark.parametrize(
+    "attack", ["sparse_error,target=activation", "changed_bit,target=weight_gradient"]
+)
+def test_one_wrong_value_of_a_large_share_is_never_committed(attack):
     overrides = ("local.workers_per_stage=3", "training.microbatch_count=128")
     with create_harness(*TWO_STAGES, *overrides) as harness:
-        harness.add_attacks(["sparse_error,target=activation,reviewer=honest,stage=0"])
+        harness.add_attacks([f"{attack},reviewer=honest,stage=0"])
         options = {"autospec": True, "side_effect": Engine._run_audit}
         with mock.patch.object(Engine, "_run_audit", **options) as run_audit:
             harness.run_steps(1)

@@ -1,7 +1,6 @@
 """P6 in the harness: workers that confirm each other's forgeries are no quorum."""
 
 import asyncio
-import contextlib
 
 import pytest
 
@@ -81,8 +80,11 @@ def test_colluders_cannot_overrule_the_only_live_honest_worker():
         harness.run_steps(3)
         harness.add_attacks([COLLUDERS])
         kill_workers(list_honest_workers(harness)[1:])
-        with contextlib.suppress(StallError):  # Their evictions can leave no quorum.
+        try:
             harness.run_steps(20, max_refusal_count=15)
+        except StallError as error:  # Only their evictions may leave no quorum.
+            assert harness.totals.state.evictions and "too few workers" in str(error)
+        assert any(item.first_attack_attempt for item in harness.get_worker_records())
         assert_no_damage(harness)
 
 
@@ -145,6 +147,29 @@ def test_auditor_that_is_evicted_after_the_last_round_confirms_nothing(monkeypat
         harness.run_until(lambda: auditor_ids)
         harness.call_coordinator(EvictWorker(min(auditor_ids), "a test"))
         assert [harness.run_attempt(), harness.run_attempt()] == [False, True]
+
+
+def test_auditor_that_is_evicted_during_the_last_round_confirms_nothing(monkeypatch):
+    reduce_gradients, uploads, auditor_ids = Stage.reduce_gradients, [], []
+
+    async def delay_report(stage, request):
+        report = await reduce_gradients(stage, request)
+        if request.stage_index == 0:
+            checks = stage._get_open_attempt(request.attempt).reduction.uploads.list_accepted()
+            uploads[:] = [check.upload for check in checks]
+            if not auditor_ids:
+                reviewer_ids = {key for upload in uploads for key in upload.reviews}
+                auditor_ids.append(min(reviewer_ids - {upload.worker_id for upload in uploads}))
+                await asyncio.sleep(1)
+        return report
+
+    with create_harness(*NINE_WORKERS, "training.max_steps_in_flight=1") as harness:
+        harness.run_steps(3)
+        monkeypatch.setattr(Stage, "reduce_gradients", delay_report)
+        harness.run_until(lambda: auditor_ids)
+        harness.call_coordinator(EvictWorker(auditor_ids[0], "a test"))
+        assert_commits(harness, step_count=1)
+    assert min(len(upload.reviews.keys() - auditor_ids) for upload in uploads) == 3
 
 
 def test_min_live_workers_replaces_the_quorum():

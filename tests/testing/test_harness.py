@@ -37,6 +37,18 @@ class ExactLosses(torch.autograd.Function):
         return None, None, *(loss_gradients[0].sum() * item for item in context.gradients)
 
 
+def test_reference_gradients_of_the_exact_arithmetic_match_autograd():
+    with create_harness(*UNCOMPRESSED) as harness:
+        harness.run_steps(2)
+        model, weights = harness.config.model, harness.rebuild_weights()
+    samples = torch.tensor(harness.workload.get_samples(range(8)))
+    replicas = [item.double().requires_grad_() for item in weights]
+    compute_token_losses(model, replicas, samples).mean(1).sum().backward()
+    gradients = compute_exact_gradients(model, weights, samples)
+    for gradient, replica in zip(gradients, replicas, strict=True):
+        assert gradient.double().dist(replica.grad) < 1e-3 * replica.grad.norm()
+
+
 def test_weights_match_single_process_training_when_shares_are_redone(monkeypatch):
     monkeypatch.setattr(
         "stagewise.training.single_process.compute_token_losses",

@@ -64,7 +64,7 @@ def test_peers_bound_the_deadline_of_an_auditor_with_low_estimates():
     assert run_in_virtual_time(measure_wait(pool, AUDIT)) < 5
 
 
-def test_worker_that_the_quorum_needs_is_not_held_to_the_rates_of_its_peers():
+def test_auditor_with_low_planned_rates_has_a_long_deadline_but_is_not_prompt():
     pool = create_pool(is_selected=False)
     lower_estimates(pool.links[0])
     pool.begin_attempt()
