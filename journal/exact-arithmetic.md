@@ -90,3 +90,21 @@ for the backward pass and the weight gradient, so that kernels need not agree on
 | 400 seeded stages with extreme operands, random batches, orders, releases and repeated passes | Equal |
 | 60 cases of each operation and 60 stages, on x86-64 with PyTorch 2.13 and on AArch64 under QEMU with 2.10, on both back ends | Equal |
 | Eight injected device faults, such as fused multiply-add, saturation and another rounding of ties | The conformance test rejects each |
+
+## Convergence
+
+The loss of 4,096 held-out samples after 1,000 Muon steps, with one step in flight and `float32` codecs:
+
+| Run | float32 kernels | Exact | Difference |
+|---|--:|--:|--:|
+| `tiny`, 32 microbatches, seed 0 | 1.2496 | 1.2483 | −0.11% |
+| Seed 1 | 1.2528 | 1.2491 | −0.30% |
+| Seed 2 | 1.2566 | 1.2536 | −0.24% |
+| `home`, 16 layers, 16 microbatches, seed 0 | 1.3941 | 1.3999 | +0.41% |
+| Seed 1 | 1.4019 | 1.4014 | −0.03% |
+| Seed 2 | 1.4060 | 1.4054 | −0.04% |
+| Seed 0, with `norm_epsilon` larger by 0.1% | 1.3916 | 1.3920 | +0.03% |
+
+The first `home` pair missed the target of 0.3%, and stayed about 1% apart on the smaller validation set from step 350 on, which looked
+like a bias. The last row is the control: a change without any expected effect moved float32 by 0.18% and the exact run by 0.56%.
+One pair therefore cannot resolve 0.3%. Steps of 256 microbatches were not compared.
