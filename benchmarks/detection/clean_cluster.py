@@ -60,7 +60,9 @@ def install_patches(run_directory: RunDirectory, spec: NodeSpec) -> None:
     scenario = msgspec.json.decode(content, type=Scenario)
     _patches.enter_context(patch_learning_rate(scenario.spike_interval))
     _patches.enter_context(
-        mock.patch.object(trusted_nodes, "Sampler", lambda config: Workload(config, scenario))
+        mock.patch.object(
+            trusted_nodes, "open_sampler", lambda _, config: Workload(config, scenario)
+        )
     )
 
 

@@ -8,7 +8,8 @@ import pytest
 
 from stagewise.config import CompressionConfig, ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
-from stagewise.detection.uploads.checksum import has_absent_token_gradient, list_checkable_codecs
+from stagewise.detection.uploads.checksum import list_checkable_codecs
+from stagewise.detection.uploads.magnitude import measure_upload
 from stagewise.model.parameters import EMBEDDING_NAME
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
@@ -106,11 +107,9 @@ def test_embedding_row_of_an_absent_token_is_detected(codec_name):
     batch, gradient = get_share(0)
     codec, forged = batch.codecs.get_gradient_codec(codec_name), gradient.clone()
     forged[255, 159] = 1e-4 * gradient.abs().max()
-    check_rows = functools.partial(
-        has_absent_token_gradient, codec, batch.codecs.layout, batch.inputs
-    )
-    assert not check_rows(codec.encode(gradient.flatten(), 0))
-    assert check_rows(codec.encode(forged.flatten(), 0))
+    measure_payload = functools.partial(measure_upload, codec, batch.codecs.layout, batch.inputs)
+    assert measure_payload(codec.encode(gradient.flatten(), 0))[1] is None
+    assert measure_payload(codec.encode(forged.flatten(), 0))[1].is_violation
 
 
 @pytest.mark.parametrize("learning_rate", [1e-7, 0.01, 30])

@@ -86,7 +86,7 @@ def add_violations(
     """Two of the results are violations."""
     claim = mock.Mock(list_supporter_ids=lambda: [worker_id, *auditor_ids])
     violators.add_results(
-        worker_id, Results(attempt_number, kind, result_count, {10: claim, 11: claim})
+        worker_id, Results(attempt_number, kind, result_count // 2 + 1, {10: claim, 11: claim})
     )
 
 

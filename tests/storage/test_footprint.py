@@ -31,7 +31,8 @@ def test_volunteers_that_do_not_contribute_need_no_memory():
 
 
 def test_estimate_covers_the_measured_peak_of_a_7b_verifier():
-    footprint = estimate_footprint(load_config(preset="7b"), 15, 30, 0)
+    config = load_config(preset="7b", overrides=["compression.hand_off=int8"])
+    footprint = estimate_footprint(config, 15, 30, 0)
     # The objects of this stage take 30.1 GB. Those of the benchmark took 28.7, and its peak 30.9.
     assert (PROCESS_BYTES + footprint.memory_bytes) / GIGABYTE >= 30.1 * 30.9 / 28.7
 

@@ -1,10 +1,12 @@
 """What a few hostile or absent workers cannot take from a run."""
 
 import collections
+import contextlib
 from unittest import mock
 
 import pytest
 
+from stagewise.testing.harness.run import StallError
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.audits.auditors import Auditors
@@ -139,7 +141,8 @@ def test_noisy_reviews_excuse_no_upload_that_the_checksum_doubts(monkeypatch):
     )
     with create_harness(*settings) as harness:
         harness.add_attacks(["noise,target=weight_gradient,stage=2,count=3,start_step=5"])
-        harness.run_steps(6, max_refusal_count=25)
+        with contextlib.suppress(StallError):  # Their own repetitions can evict two of the three.
+            harness.run_steps(6, max_refusal_count=25)
         assert harness.totals.step_count == 5
 
 

@@ -107,4 +107,5 @@ class CancellingGradients(Adversary):
 
 
 def _encode_first_tokens(inputs: Tensor) -> list[bytes]:
-    return [token.numpy().tobytes() for token in inputs[:, 0]]
+    """The hand-offs of equal tokens differ by their dither, but have the same largest value."""
+    return [token.abs().argmax().numpy().tobytes() for token in inputs[:, 0]]

@@ -19,7 +19,8 @@ class Results(NamedTuple):
 
     attempt_number: int
     kind: str
-    result_count: int
+    min_count: int
+    """This many untainted violations make the worker a violator."""
     violations: Mapping[int, Violation]
     """By microbatch."""
 
@@ -71,6 +72,6 @@ class Violators:
 
 
 def _select_violations(results: Results, tainted: Container[int] = ()) -> list[Violation]:
-    """Return the untainted violations if they are most of `results`, and otherwise none."""
+    """Return the untainted violations if there are `results.min_count`, and otherwise none."""
     violations = [item for key, item in results.violations.items() if key not in tainted]
-    return violations if 2 * len(violations) > results.result_count else []
+    return violations if len(violations) >= results.min_count else []

@@ -280,7 +280,10 @@ class Admissions:
             raise RequestError("unavailable", "the settings have changed since the admission")
         await _enforce_rate_limit(self._session_buckets[identity.worker_id], "sessions")
         hosted.stage.workers.add_worker(identity.worker_id, connection, declared)
-        self._sent_receipts[connection] = b""
+        # After a restart, the run waits for the receipt of each worker that has contributed.
+        receipt = create_receipt(self._run_secret, self._mirror.state)
+        self._sent_receipts[connection] = receipt
+        connection.notify(LedgerReceipt(receipt))
         return Done()
 
 

@@ -65,6 +65,8 @@ class UploadClaim(Claim):
     upload_format: UploadFormat
     payload: memoryview = field(default_factory=lambda: memoryview(b""))
     """Only the first part, until `StageTasks.fetch_upload` has succeeded."""
+    magnitude: float = 0.0
+    """See `detection.uploads.magnitude`."""
 
 
 @dataclass(eq=False, slots=True)

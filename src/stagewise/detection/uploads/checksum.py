@@ -17,7 +17,6 @@ from stagewise.codecs import hand_off
 from stagewise.codecs.gradient import (
     INTEGER_CODECS,
     RELATIVE_ERRORS,
-    GradientCodec,
     select_gradient_block_size,
 )
 from stagewise.codecs.gradient_decoder import GradientDecoder
@@ -27,7 +26,6 @@ from stagewise.detection.hand_offs.observation import Flag
 from stagewise.model.layout import StageLayout
 from stagewise.model.parameters import EMBEDDING_NAME, Role
 from stagewise.model.reference import MIN_UNIT_ENERGY
-from stagewise.protocol.parts import Buffer
 
 CHANNEL_COUNT = 64
 CHUNK_VALUE_COUNT = 1 << 18
@@ -75,18 +73,6 @@ def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
     noise_factor = LAST_STAGE_NOISE_FACTOR if layout.is_last else 1
     max_error = MAX_ERROR_PER_CHANNEL * _get_channel_count(layout) / noise_factor
     return tuple(name for name in INTEGER_CODECS if RELATIVE_ERRORS[name] <= max_error)
-
-
-def has_absent_token_gradient(
-    codec: GradientCodec, layout: StageLayout, inputs: Sequence[bytes], payload: Buffer
-) -> bool:
-    """Return whether a first stage's upload has a gradient for a token that is not in `inputs`."""
-    if not layout.is_first or layout.model.hidden_size % codec.block_size:
-        return False
-    block_rms = codec.measure_blocks(payload)[: layout.sizes[0] // codec.block_size]
-    is_nonzero = block_rms.reshape(layout.model.vocabulary_size, -1) != 0
-    is_nonzero[decode_tokens(inputs)] = False
-    return bool(is_nonzero.any())
 
 
 def _get_channel_count(layout: StageLayout) -> int:

@@ -11,6 +11,7 @@ from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.hand_offs.observation import Flag, Observation
 from stagewise.detection.uploads.checksum import UploadChecksum
+from stagewise.detection.uploads.magnitude import measure_upload
 from stagewise.detection.violators import Results
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.scheduling.replica_feed import Replica
@@ -111,7 +112,9 @@ class Inspection:
     def record_flags(self, worker_id: int, kind: str, claims: Mapping[int, Claim]) -> None:
         """Tell `WorkerPool.violators` of a worker's inspected `claims`, by microbatch."""
         violations = {key: claim for key, claim in claims.items() if claim.is_violation}
-        results = Results(self._tasks.attempt.number, kind, len(claims), violations)
+        # One tainted operand explains the violation of a whole upload.
+        min_count = len(claims) if kind == "upload" else len(claims) // 2 + 1
+        results = Results(self._tasks.attempt.number, kind, min_count, violations)
         self._tasks.pool.violators.add_results(worker_id, results)
 
     def record_upload_flag(self, upload: UploadClaim) -> None:
@@ -125,6 +128,13 @@ class Inspection:
         If peers have repeated it, the checksum only guards against a stage without an honest
         worker. One such upload that passes is therefore enough for the attempt.
         """
+        codec = self._codecs.get_gradient_codec(upload.upload_format.codec)
+        inputs = [work.input for work in upload.share]
+        upload.magnitude, upload.flag = await self._tasks.host.run_blocking(
+            measure_upload, codec, self._codecs.layout, inputs, upload.payload
+        )
+        if upload.flag is not None:
+            return self.record_upload_flag(upload)
         await self._wait_for_tables()
         if not is_repeated:
             return await self._flag_upload(upload)

@@ -7,6 +7,7 @@ from collections.abc import Container, Iterable
 
 from torch import Tensor
 
+from stagewise.detection.uploads.magnitude import flag_large_uploads
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import AuditReport, Direction, ReduceReport
@@ -80,11 +81,13 @@ class Reduction:
         await self._wait_for_verdicts()
         # A review can give a strike or an eviction, after which earlier verdicts need more reviews.
         while uploads.rejected.isdisjoint(self.admitted):
+            self._flag_large_uploads()
             distrust = self._describe_distrust()
             for check in uploads.list_accepted():
                 uploads.repeat_audit(check)
             self._audit_held_out()
             await self._wait_for_verdicts()
+            self._flag_large_uploads()
             is_stable = self._describe_distrust() == distrust
             if is_stable and uploads.rejected.isdisjoint(self.admitted):
                 if not self._request_missing_audits(asked_ids):
@@ -114,6 +117,12 @@ class Reduction:
         self.uploads.cancel_uploads()
         self._known_losses.cancel_check()
         self.auditors.cancel_audits()
+
+    def _flag_large_uploads(self) -> None:
+        uploads = [check.upload for check in self.uploads.list_accepted()]
+        flags = flag_large_uploads([upload.magnitude for upload in uploads])
+        for upload, flag in zip(uploads, flags, strict=True):
+            upload.flag = flag or upload.flag
 
     def _describe_distrust(self) -> object:
         """Return a value that changes if a confirmed claim may need further reviews."""

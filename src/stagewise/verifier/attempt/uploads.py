@@ -29,7 +29,8 @@ REDO_WORKER_COUNT = 3
 class _Entry:
     share: list[WorkItem]
     task: asyncio.Task[None] | None = None
-    accepted: ShareCheck | None = None
+    check: ShareCheck | None = None
+    is_accepted: bool = False
 
 
 class Uploads:
@@ -48,11 +49,14 @@ class Uploads:
         self._redo_worker_count = REDO_WORKER_COUNT
 
     def list_accepted(self) -> list[ShareCheck]:
-        return [entry.accepted for entry in self._entries if entry.accepted is not None]
+        return [entry.check for entry in self._entries if entry.check and entry.is_accepted]
 
     def start_upload(self, share: list[WorkItem]) -> None:
-        self._entries.append(entry := _Entry(share))
-        self._start_task(entry, self._collect_upload(entry))
+        """A redo may already cover a part of `share`."""
+        covered = {work for entry in self._entries for work in entry.share}
+        if share := [work for work in share if work not in covered]:
+            self._entries.append(entry := _Entry(share))
+            self._start_task(entry, self._collect_upload(entry))
 
     def cover_work(self, work_items: Collection[WorkItem]) -> None:
         """Discard the uploads that have other work, and start those that are missing."""
@@ -63,7 +67,7 @@ class Uploads:
                 for work in entry.share:
                     del missing[work]
             else:
-                self._entries.remove(entry)
+                self._remove_entry(entry)
                 cancel_tasks([entry.task] if entry.task else [])
         for share in group_by_worker(missing):
             self.start_upload(share)
@@ -72,10 +76,10 @@ class Uploads:
         """Withdraw the acceptance of `check`, until `ShareCheck.repeat_audit` renews it."""
 
         async def renew_verdict() -> None:
-            self._apply_verdict(entry, await check.repeat_audit(added_links), check)
+            self._apply_verdict(entry, await check.repeat_audit(added_links))
 
-        entry = next(entry for entry in self._entries if entry.accepted is check)
-        entry.accepted = None
+        entry = next(entry for entry in self._entries if entry.check is check)
+        entry.is_accepted = False
         self._start_task(entry, renew_verdict())
 
     async def wait_for_verdicts(self) -> None:
@@ -96,24 +100,29 @@ class Uploads:
 
     async def _collect_upload(self, entry: _Entry) -> None:
         # A claim is audited even if its upload is discarded before it arrives.
-        self._auditors.audit_tasks.append(
-            claim := asyncio.create_task(self._request_claim(entry.share))
-        )
-        if (check := await asyncio.shield(claim)) is None:
+        self._auditors.audit_tasks.append(claim := asyncio.create_task(self._request_claim(entry)))
+        await asyncio.shield(claim)
+        if entry.check is None:
             return self._redo_upload(entry)
-        self._apply_verdict(entry, await check.verify_upload(), check)
+        self._apply_verdict(entry, await entry.check.verify_upload())
 
-    async def _request_claim(self, share: list[WorkItem]) -> ShareCheck | None:
-        link, shares = share[0].link, self._shares
+    async def _request_claim(self, entry: _Entry) -> None:
+        share, shares = entry.share, self._shares
+        link = share[0].link
         codec = shares.pool.capacity.choose_gradient_codec(link.timing, self.is_early)
         if link in shares.active and (upload := await shares.tasks.request_upload(share, codec)):
-            return ShareCheck(self._auditors, self._inspection, link, upload)
-        return None
+            entry.check = ShareCheck(self._auditors, self._inspection, link, upload)
 
-    def _apply_verdict(self, entry: _Entry, verdict: Verdict, check: ShareCheck) -> None:
+    def _remove_entry(self, entry: _Entry) -> None:
+        """Its audit may continue, but needs no payload."""
+        self._entries.remove(entry)
+        if entry.check is not None:
+            entry.check.upload.payload = memoryview(b"")
+
+    def _apply_verdict(self, entry: _Entry, verdict: Verdict) -> None:
         match verdict:
             case Verdict.ACCEPT:
-                entry.accepted = check
+                entry.is_accepted = True
             case Verdict.REDO_UPLOAD:
                 self._redo_upload(entry)
             case Verdict.REJECT:
@@ -121,12 +130,12 @@ class Uploads:
                 self.rejected.update(
                     [work for work in entry.share if work.is_tainted] or entry.share
                 )
-                self._entries.remove(entry)
+                self._remove_entry(entry)
 
     def _redo_upload(self, entry: _Entry) -> None:
         """Have peers supply the weight gradient, so that no other stage's uploads change."""
         share, shares = entry.share, self._shares
-        self._entries.remove(entry)
+        self._remove_entry(entry)
         shares.remove_link(share[0].link)
         if not shares.active.links and self._auditors.problem:
             raise RequestError("stalled", f"{NO_WORKER_CAUSE}: {self._auditors.problem}")

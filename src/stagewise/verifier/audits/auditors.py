@@ -56,7 +56,7 @@ class Auditors:
         pool, flag = self._pool, claim.flag
         if flag and (flag.is_violation or flag.is_significant or isinstance(claim, Result)):
             return True
-        has_strike = pool.detector.get_record(claim.worker_id).strike_attempts
+        has_strike = pool.detector.count_strikes(claim.worker_id)
         return bool(has_strike or pool.dispute_counts[claim.worker_id])
 
     def collect_excluded_ids(self) -> Container[int]:
@@ -69,8 +69,12 @@ class Auditors:
         }
         if claim.worker_id != NO_CLAIMANT_ID:
             digests[claim.worker_id] = claim.digest
+        max_count = max(auditor_count, self.quorum.size - 1)
         if self.needs_quorum(claim):
-            auditor_count = max(auditor_count, self.quorum.size - 1)
+            auditor_count = max_count
+        # A colluder that was caught must not help to confirm the next forgery.
+        auditor_count += sum(self._pool.detector.count_strikes(key) > 0 for key in digests)
+        auditor_count = min(auditor_count, max_count)
         context = self.quorum, self._pool.violators, claim.is_violation
         return Vote(claim.worker_id, digests, auditor_count, *context)
 

@@ -27,7 +27,7 @@ from stagewise.verifier.audits.random_operands import draw_operands
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.tasks import StageTasks
-from stagewise.verifier.work_items import Result, UploadClaim, WorkItem
+from stagewise.verifier.work_items import Claim, Result, Review, UploadClaim, WorkItem
 
 PROBE_INTERVAL_ATTEMPTS = 8
 """Between a worker's periodic probes, for each attempt that the last one took."""
@@ -208,9 +208,9 @@ class Probes:
             link.timing.record_probe()
             await asyncio.shield(probe.collection)
             for direction, result in work.results.items():
-                result.reviews = dict(reference.results[direction].reviews)
+                result.reviews = _copy_reviews(reference.results[direction], link.worker_id)
             if upload := upload if has_gradient else None:
-                upload.reviews = dict(probe.upload.reviews)
+                upload.reviews = _copy_reviews(probe.upload, link.worker_id)
             await _audit_work(self._create_tasks(attempt, replica_hash, False), work, upload, 1)
             violators = self._pool.violators
             if (
@@ -222,6 +222,12 @@ class Probes:
             # Without a verdict, the worker passes too: its admitted work then decides.
             if upload and detector.get_record(link.worker_id) == record:
                 detector.apply_event(link.worker_id, Outcome.PASS)
+
+
+def _copy_reviews(claim: Claim, tested_id: int) -> dict[int, Review]:
+    """Omit a wrong review of the tested worker: it has had its strike, and refutes nothing."""
+    peer_digests = {item.digest for key, item in claim.reviews.items() if key != tested_id}
+    return {key: item for key, item in claim.reviews.items() if item.digest in peer_digests}
 
 
 async def _audit_work(

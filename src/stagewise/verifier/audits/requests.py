@@ -34,8 +34,8 @@ class ReviewRequest:
         self._replies: dict[asyncio.Future[Digests | None], list[Claim]] = {}
         for request, claims in self._create_parts(work_items, upload):
             kind = RequestKind.UPLOAD_AUDIT if request.upload_format else RequestKind.AUDIT
-            sizes = request.get_payload_size(), DIGEST_SIZE * len(claims)
-            cost = RequestCost(kind, *sizes, len(request.operands.inputs))
+            # The digests get no time of their own, because the draw ignores uplinks.
+            cost = RequestCost(kind, request.get_payload_size(), 0, len(request.operands.inputs))
             reply = tasks.send_task(link, request, Digests, cost, Queue.AUDITS)
             reply.add_done_callback(self._add_reviews)
             self._replies[reply] = claims
