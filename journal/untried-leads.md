@@ -2,6 +2,7 @@
 
 Independent model testers and the models that wrote the fixes of release 0.5.0 suspected these, mostly from reading the code.
 None has a reproduction or a test, and a later fix may cover some.
+[Hash audits](hash-audits.md) and the [worker states](worker-states.md) have since replaced tolerances, shadow shares, retests and archived weights.
 
 ## Audits
 

@@ -129,3 +129,13 @@ def test_durable_eviction_deletes_the_record():
     assert [item.worker_id for item in detector.get_eviction_decisions()] == [3]
     detector.follow_ledger(5, {3})
     assert detector.is_evicted(3) and not detector.state.records
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two device faults send the same")
+def test_p4_attacker_that_stops_after_two_strikes_is_evicted():
+    assert get_state(add_strikes_and_passes([0, 10]), 20) is State.EVICTED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an attacker sends the same")
+def test_p9_undetected_fault_of_five_attempts_does_not_evict():
+    assert get_state(add_strikes_and_passes([0, 2, 4]), 5) is not State.EVICTED

@@ -1,0 +1,61 @@
+# One state machine for workers
+
+## Problem
+
+Release 0.5.0 withheld work under 25 conditions, with five eviction rules, five time budgets and 112 constants. Most known issues were in
+their gaps. Gross attackers left after a median of 11 attempts, and half of the intermittent ones stayed (35 of 70 evicted).
+
+The cause was one conflict. P4 wants an attacker gone after few strikes, and P9 wants a device with a fault in every 100 steps to stay.
+If both produce strikes, the verifier must tell their patterns apart, and an attacker can copy any pattern that is tolerated.
+
+## Options
+
+| Rule | Result |
+|---|---|
+| A decaying score, with suspensions and retests (0.5.0) | Any attacker that stays below the decay of 1 in 50 attempts stays for good |
+| Consecutive strikes, which a pass resets | An attacker alternates. Not built again: 0.5.0 needed three further rules for it |
+| Three strikes that no pass erases, with an unchanged worker | By calculation, a fault in every 100 steps evicts after about 300 steps |
+| **The same, and the honest worker [computes twice](repeated-computation.md) after a strike** | No fault of 7,200 passed the repetition |
+
+The last option moves the conflict to the worker, which can resolve it: exact arithmetic lets it compare two computations of one result.
+A faulty device then reports a task error, which is a failure and never evicts. An attacker that does the same has stopped attacking.
+
+A strike counts only if the worker knew of the previous one when it got the task, and two attempts lie between them.
+Otherwise one fault would give a strike in each of 8 open attempts.
+
+## Probes
+
+Shadow shares reused real operands, which had to be confirmed first, and their audits needed peers to keep old weights.
+Exact results are equal on any operands, so a probe draws random ones, and a quorum computes its digests at once.
+
+| Tried | Failure |
+|---|---|
+| No step ever waits for a probe | An attacker that delayed its replies left after 27 attempts. One step now waits, once for each strike |
+| The smallest upload codec, to save time | It hid a forgery of one row. Only the digest is sent, so the most precise codec is free |
+| Full payloads, and link samples in the same queue | On 0.25 Mbit/s, a verdict took many attempts. Slow uplinks send digests |
+| A probe during a full download | The worker no longer had the probe's weights, and got a failure |
+| The quorum's reviews, unfiltered | They included the tested worker's own wrong audit. That refuted its right answer twice more, so **one flipped bit evicted an honest worker**. A model review found it |
+
+## Deadlines
+
+Five time budgets became two rules: a deadline for each reply, and a sum of delays that drains slowly. The second catches
+workers that stay just within each deadline, which took a third of the goodput in 0.5.0. That test now passes.
+
+A device's slowness was first the median of each kind of request. A slow device that batches its requests then looked fast on most, and was late on one.
+It is now measured on a probe as a whole.
+
+Any lateness is a failure. That is simpler than the budget for pauses in 0.5.0, and worse for an unsteady honest worker:
+by calculation, one pause in each 60 working attempts gives backoffs of 4, 25, 157 and 512. The backoff must be that steep only because a
+late worker delays the step. Duplicating late tasks would remove that cost, and allow a mild one.
+
+## What no design can do
+
+- **An attacker that stops or goes silent** sends what an honest worker sends after a transient fault or a disconnection. P9 forbids
+  evicting the latter, so P4's 20 attempts cannot hold for it. The bound is on damage instead: two strikes in 10,000 attempts, and no admitted work while it is unverified.
+- **A fault that repeats its wrong bits** on both back ends sends what an attacker sends.
+
+## Open
+
+- An attacker that delays each probe by 9 s left after 81 attempts of 0.2 s. A longer wait would give each attacker that much of the run's time.
+- The violators at a commit ignore taint, so a neighbour can keep honest votes from counting until their next probe or upload. It delays strikes, and gives none.
+- A dispute whose attempt closes first stays open, so its claimant needs a quorum until the verifier restarts.
