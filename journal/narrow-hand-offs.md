@@ -70,7 +70,23 @@ Validation losses are computed without a codec. The new model is that of [the ma
 | New model, the uploads of `home`, seeds 0 and 1 | | 1.404, 1.413 | 1.400, 1.416 |
 
 `int6` cannot be better than `float32`, so differences under 0.8% are unresolved. Long fine-tuning with large batches, where forward noise
-does not average out, is unmeasured. `int7` and `int8` remain for that.
+does not average out, is unmeasured.
+
+## Why the default stays `int8`
+
+`int6` was the default briefly. With it, 11 `clean_stress.py` cases were clean, and five steps of SmolLM2 on real processes had no refusal.
+Of the 60 `usual` seeds from 1000, only 1017 had honest violations, of losses. It has more with `int8` and with `float32`.
+
+But `small_stages.py --set verification.audit_fraction=0 --start-steps 0` is worse, in one run of each of its 40 attacks:
+
+| Hostile workers of a stage | `int8` | `int6` |
+|---|--:|--:|
+| 1 of 3: attackers evicted; wrong results committed | 40; 0 | 40; 0 |
+| 3 of 3: runs that committed a wrong result | 4 | 5 |
+| 3 of 3, middle stage: wrong results committed with constant; stale uploads | 0; 4 | 12; 10 |
+
+The likely cause is that the first steps' updates are no larger than the dither, which widens the checksum's error until a violation is only an outlier.
+The mean flag rates above hid that. Untried: `int7` in this test, and `int8` for the first steps only.
 
 ## The lossless coder
 

@@ -94,9 +94,10 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
 class CompressionConfig(Section, frozen=True, kw_only=True):
     """The encodings on the links between workers and verifiers."""
 
-    hand_off: Literal["float32", "bfloat16", "int8", "int7", "int6"] = "int6"
-    """Each further bit halves the noise and adds 15% to the operands. It gave no measurable gain in
-    loss, so use it only to rule out the codec as a cause. See journal/narrow-hand-offs.md."""
+    hand_off: Literal["float32", "bfloat16", "int8", "int7", "int6"] = "int8"
+    """`int6` is 24% smaller at no measurable loss. It is off because a stage of only attackers then
+    commits more wrong uploads in the first steps. Use it where every stage has an honest majority.
+    See journal/narrow-hand-offs.md."""
     weight_gradient: Literal[
         "auto", "float32", "bfloat16", "int8", "int4", "int3", "int2", "int1", "int0.75", "int0.5"
     ] = "auto"

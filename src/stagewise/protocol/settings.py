@@ -28,7 +28,6 @@ STORED_RUN_DEFAULTS: SettingValues = {
     "optimizer.gradient_fraction": 0.0,
     "optimizer.decay_start_step": 0,
     "optimizer.decay_shape": "cosine",
-    "compression.hand_off": "int8",
     "compression.weights": "int1",
 }
 """The value of each key for a stored run that omits it. A key needs an entry if its default would
