@@ -26,7 +26,7 @@ from stagewise.config import RunConfig
 from stagewise.deployment.run_file import load_config
 from stagewise.detection.auditor_count import compute_auditor_count
 from stagewise.detection.detector import StageDetector
-from stagewise.detection.membership import compute_quorum
+from stagewise.detection.quorum import compute_quorum
 from stagewise.launcher.topology import MEGABIT, draw_worker_link, format_worker_name
 from stagewise.model.layout import create_layout
 from stagewise.testing.simulator.world import World

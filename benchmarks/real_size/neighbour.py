@@ -7,12 +7,13 @@ from collections import defaultdict
 
 import numpy as np
 from blake3 import blake3
+from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled
+from stagewise.verifier.attempt.work_items import DIGEST_SIZE
 
 from benchmarks.real_size.workers import create_hand_offs
 from stagewise.codecs.stage import StageCodecs
 from stagewise.model.layout import create_layout
 from stagewise.protocol import trusted as messages
-from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled
 from stagewise.protocol.records import Hop, InitialStage, StageCommit
 from stagewise.protocol.trusted import Direction
 from stagewise.storage.blobs import create_blob_id
@@ -20,7 +21,6 @@ from stagewise.storage.footprint import estimate_stage_sizes
 from stagewise.transport.disk import SystemDisk
 from stagewise.verifier import node
 from stagewise.verifier.attempt.flow import Inbox
-from stagewise.verifier.attempt.work_items import DIGEST_SIZE
 from stagewise.verifier.durability import SNAPSHOT_LIFETIME_ATTEMPTS
 
 MAX_STORED_BYTES = 1 << 20

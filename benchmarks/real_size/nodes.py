@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+from stagewise.detection.audits.claims import Claim
 
 from benchmarks.real_size.neighbour import install_neighbour
 from benchmarks.real_size.timers import install_timers
@@ -14,7 +15,6 @@ from benchmarks.real_size.workers import run_workers
 from stagewise.cli.main import main as run_command
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.detection.audits.claims import Claim
 from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.uploads import declaration
 from stagewise.detection.uploads.checksum import UploadChecksum

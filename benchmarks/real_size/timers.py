@@ -6,11 +6,12 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+from stagewise.verifier.attempt.tasks import StageTasks
+
 from stagewise.training import state
 from stagewise.verifier import stage
 from stagewise.verifier.attempt import challenge, share_audit
 from stagewise.verifier.attempt.reduction import Reduction
-from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.hosting import HostedStage
 

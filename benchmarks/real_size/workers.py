@@ -7,9 +7,6 @@ import math
 import numpy as np
 import torch
 from msgspec.structs import replace
-
-from stagewise.codecs.stage import StageCodecs
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.detection.audits.measurements import (
     BUCKET_SIZE,
     CHANNELS_PER_SAMPLE,
@@ -17,13 +14,16 @@ from stagewise.detection.audits.measurements import (
     get_sample_units,
 )
 from stagewise.detection.audits.sampling import count_declared_values
+from stagewise.worker.audits import AuditAssembler
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import create_invitation
 from stagewise.transport.system import create_host
-from stagewise.worker.audits import AuditAssembler
 from stagewise.worker.joining import Joiner
 
 WORKERS_PER_PROCESS = 10

@@ -12,7 +12,7 @@ from stagewise.detection.auditor_count import (
     compute_collusion_probability,
     describe_collusion_risk,
 )
-from stagewise.detection.membership import compute_quorum
+from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.violators import Results, Violators
 from stagewise.detection.votes import Vote
 

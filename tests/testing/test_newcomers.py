@@ -20,7 +20,6 @@ class ColludingReviewer:
         return self.factor * output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the workers that vote are no quorum")
 def test_p4_attacker_is_evicted_while_newcomers_lack_the_weights():
     overrides = ("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=3")
     with create_harness(*overrides, "training.microbatch_count=12") as harness:

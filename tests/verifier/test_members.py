@@ -1,9 +1,13 @@
-"""Which evictions and settings lower the member count of a stage."""
+"""Who votes at a stage, after arrivals, absences, moves and evictions."""
 
+import random
+
+import msgspec
 import pytest
 
 from stagewise.config import VerificationConfig
-from stagewise.detection.membership import compute_quorum
+from stagewise.detection.membership import MAX_VISIT_COMMIT_COUNT, create_initial_members
+from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.state import DetectorState, decode_state, encode_state
 from stagewise.protocol.records import Eviction, EvictionDecision, Evidence, Rebalance, WorkerMove
 from stagewise.verifier.members import StageMembers
@@ -11,80 +15,199 @@ from tests.coordinator.test_rebalancing import Run
 
 
 class Stage:
-    """Workers 0 to 29 are the members, and 30 to 59 are newcomers."""
+    """Workers 0 to 119 are enrolled, and the first `initial_count` are the members."""
 
-    def __init__(self):
-        self.ledger = Run(2, 60).state
-        self.state = DetectorState(members=dict.fromkeys(range(30), 0))
+    def __init__(self, initial_count=30, min_live_workers="auto"):
+        self.ledger = Run(2, 120).state
+        self.stored = create_initial_members(range(initial_count), 0)
+        self.members = StageMembers(0, VerificationConfig(min_live_workers=min_live_workers))
 
-    def commit_step(self, live_ids, min_live_workers="auto"):
-        self.ledger.committed_step_count += 1000
-        config = VerificationConfig(min_live_workers=min_live_workers)
-        StageMembers(self.state, self.ledger, 0).update_state({*live_ids}, {*live_ids}, config)
-        self.state = decode_state(encode_state(self.state))
+    def commit_steps(self, live_ids, step_count=1, slow_ids=()):
+        self.ledger.committed_step_count += step_count
+        self.members.follow_ledger(self.stored, self.ledger)
+        members = self.members.list_next_members({*live_ids, *slow_ids}, {*live_ids})
+        self.stored = decode_state(encode_state(DetectorState(members=members))).members
+
+    def add_workers_singly(self, worker_count):
+        for count in range(len(self.stored) + 1, worker_count + 1):
+            self.commit_steps(range(count))
 
     def move_workers(self, worker_ids):
         self.ledger.apply(Rebalance(tuple(WorkerMove(key, 1, b"") for key in worker_ids)))
 
-    def evict_workers(self, worker_ids, check):
-        evidence = Evidence(check, 0, 0, 0.0, 0.0, "")
+    def evict_workers(self, worker_ids):
+        evidence = Evidence("operator", 0, 0, 0.0, 0.0, "")
         self.ledger.apply(Eviction(tuple(EvictionDecision(key, evidence) for key in worker_ids)))
 
     def count_members(self):
-        return StageMembers(self.state, self.ledger, 0).member_count
+        self.members.follow_ledger(self.stored, self.ledger)
+        return self.members.member_count
+
+    def select_quorum(self, live_ids, slow_ids=()):
+        self.members.follow_ledger(self.stored, self.ledger)
+        connected_ids = {*live_ids, *slow_ids}
+        return self.members.select_quorum(connected_ids, connected_ids, {*live_ids})
+
+    def can_commit(self, live_ids):
+        quorum = self.select_quorum(live_ids)
+        return quorum.count_voters(live_ids) >= quorum.required_count
 
 
-@pytest.mark.parametrize("check", ["operator", "audit"])
-def test_eviction_at_another_stage_removes_no_member(check):
-    stage = Stage()
-    stage.move_workers(range(20, 30))
-    stage.evict_workers(range(20, 30), check)
+@pytest.mark.parametrize("member_count", [2, 3, 30, 128])
+def test_quorum_exceeds_a_third_of_the_members(member_count):
+    quorum = compute_quorum(member_count, 2, VerificationConfig())
+    assert max(1, member_count / 3) < quorum.size == quorum.required_count <= member_count
+
+
+def test_min_live_workers_does_not_lower_the_quorum_of_a_dispute():
+    quorum = Stage(min_live_workers=2).select_quorum(range(2))
+    assert (quorum.size, quorum.required_count) == (11, 2)
+
+
+def test_slow_newcomers_raise_only_the_quorum_of_a_dispute():
+    stage = Stage(2)
+    stage.commit_steps(range(2), slow_ids=range(2, 30))
+    quorum = stage.select_quorum(range(2), slow_ids=range(2, 30))
+    assert (quorum.size, quorum.required_count) == (11, 2)
+
+
+def test_enrolment_without_weights_counts_only_before_the_first_commit():
+    stage = Stage(2)
+    assert stage.count_members() == 2
+    stage.stored = None
+    assert stage.count_members() == 120
+
+
+@pytest.mark.parametrize("initial_count", [2, 30])
+def test_colluders_do_not_become_a_quorum_while_the_others_stay_away(initial_count):
+    stage = Stage(initial_count)
+    stage.add_workers_singly(30)
+    stage.commit_steps(range(30), 2 * MAX_VISIT_COMMIT_COUNT)
+    stage.commit_steps(range(12), 50_000)
     assert stage.count_members() == 30
-    stage.commit_step(range(20))
-    assert stage.count_members() == 30
+    assert not any(stage.can_commit(range(count)) for count in range(11))
 
 
-@pytest.mark.parametrize(
-    ("check", "has_moved"), [("operator", False), ("audit", False), ("audit", True)]
-)
-def test_eviction_of_a_newcomer_restores_the_replaced_member(check, has_moved):
+def test_turnover_does_not_change_the_member_count():
     stage = Stage()
-    stage.move_workers(range(20, 30) if has_moved else ())
-    for newcomer_id in range(30, 60):
-        stage.commit_step([*range(20), newcomer_id])
-        stage.evict_workers([newcomer_id], check)
+    for index in range(90):
+        stage.commit_steps(range(index, index + 30), 500)
         assert stage.count_members() == 30
 
 
-def test_eviction_of_all_absent_workers_lowers_the_count_after_turnover_and_moves():
+def test_newcomers_replace_all_members_only_as_a_quorum():
     stage = Stage()
+    assert stage.can_commit(range(30, 41)) and not stage.can_commit(range(30, 40))
+
+
+@pytest.mark.parametrize("initial_count", [2, 30])
+def test_any_12_of_30_workers_commit_before_and_after_a_crowd(initial_count):
+    stage, generator = Stage(initial_count), random.Random(0)
+    for worker_count in (30, 102):
+        stage.add_workers_singly(worker_count)
+        for _ in range(200):
+            quorum = stage.select_quorum(live_ids := generator.sample(range(30), 12))
+            assert quorum.count_voters(live_ids) > quorum.size == quorum.required_count
+            assert quorum.count_voters(live_ids) >= 11
+    assert stage.select_quorum(range(30))[1:3] == (11, 11)
+
+
+def test_colluders_that_remain_of_a_crowd_have_no_vote():
+    stage, colluder_ids = Stage(9), range(9, 16)
+    stage.commit_steps(range(60))
+    quorum = stage.select_quorum(range(16))
+    assert stage.can_commit(range(16)) and not quorum.count_voters(colluder_ids)
+    assert not stage.can_commit([0, 1, 2, *colluder_ids])
+
+
+def test_crowd_is_forgotten_before_the_earlier_list_expires():
+    stage, live_ids = Stage(), [*range(30), 101]
+    stage.commit_steps(range(102))
+    stage.commit_steps(range(102), MAX_VISIT_COMMIT_COUNT - 1)
+    for _ in range(30):
+        assert stage.can_commit(live_ids)
+        stage.commit_steps(live_ids, MAX_VISIT_COMMIT_COUNT // 10)
+    assert stage.count_members() == 31 and stage.select_quorum(live_ids).is_voter(101)
+
+
+def test_short_earlier_list_needs_a_majority_and_two_thirds_of_its_members():
+    stage = Stage(5)
+    stage.commit_steps(range(30))
+    assert not stage.can_commit(range(3))
+    assert stage.select_quorum(range(4))[:3] == (5, 3, 3)
+    assert stage.select_quorum(range(11))[:3] == (30, 11, 11)
+
+
+def test_moved_worker_is_a_member_until_a_newcomer_replaces_it():
+    stage = Stage()
+    stage.move_workers(range(12, 30))
+    for live_ids in (range(12), [*range(12), 30]):
+        stage.commit_steps(live_ids)
+        assert stage.select_quorum(live_ids)[:3] == (30, 11, 11)
+
+
+def test_guest_has_no_vote_and_lowers_no_quorum():
+    stage = Stage()
+    stage.ledger.apply(Rebalance((WorkerMove(0, 0, b"", 1), WorkerMove(120, 0, b"", 1))))
+    stage.commit_steps(live_ids := [*range(30), 120])
+    quorum = stage.select_quorum(live_ids)
+    assert quorum.member_count == 30 and not quorum.count_voters([0, 120])
+
+
+def test_evicted_worker_is_no_member():
+    stage = Stage()
+    stage.evict_workers([0])
+    assert stage.count_members() == 29
+    stage.commit_steps([1, 2])
+    assert [member.worker_id for member in stage.stored] == list(range(1, 30))
+
+
+def test_eviction_at_another_stage_removes_no_member():
+    stage = Stage()
+    stage.move_workers(range(20, 30))
+    stage.evict_workers(range(20, 30))
+    assert stage.count_members() == 30
+    stage.commit_steps(range(20))
+    assert stage.count_members() == 30
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_eviction_of_a_newcomer_restores_the_replaced_member(has_moved):
+    stage = Stage()
+    stage.move_workers(range(20, 30) if has_moved else ())
+    for newcomer_id in range(30, 60):
+        stage.commit_steps([*range(20), newcomer_id], 1000)
+        stage.evict_workers([newcomer_id])
+        assert stage.count_members() == 30
+
+
+@pytest.mark.parametrize("has_turnover", [False, True])
+def test_eviction_of_all_absent_workers_ends_a_stall_after_moves(has_turnover):
+    stage, last_id = Stage(), 60 if has_turnover else 30
     stage.move_workers(range(15))
-    stage.commit_step(range(30, 60))
-    stage.evict_workers(range(15, 55), "operator")
-    assert stage.count_members() == 5
+    stage.commit_steps(range(max(15, last_id - 30), last_id))
+    assert not stage.can_commit(live_ids := range(last_id - 5, last_id))
+    stage.evict_workers(range(15, last_id - 5))
+    assert stage.can_commit(live_ids) and stage.select_quorum(live_ids).member_count == 5
 
 
 @pytest.mark.parametrize(
     ("min_live_workers", "expected_count"), [(12, 30), (11, 30), (8, 21), (2, 12)]
 )
 def test_quorum_does_not_fall_below_min_live_workers(min_live_workers, expected_count):
-    stage = Stage()
-    stage.commit_step(range(12), min_live_workers)
+    stage = Stage(min_live_workers=min_live_workers)
+    stage.commit_steps(range(12), 999)
+    assert stage.count_members() == 30
+    stage.commit_steps(range(12))
     assert stage.count_members() == expected_count
 
 
-def test_eviction_of_moved_workers_counts_if_all_remaining_ones_are_no_quorum():
+def test_members_of_format_version_4_keep_their_count_and_their_replaced_ones():
+    old = msgspec.msgpack.decode(encode_state(DetectorState()))
+    del old["member_list"]
+    old |= {"format_version": 4, "members": dict.fromkeys(range(1, 31), 7)}
     stage = Stage()
-    stage.move_workers(range(15))
-    stage.evict_workers([*range(25), *range(30, 60)], "operator")
-    assert stage.count_members() == 5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="moved workers stay members")
-def test_donor_that_has_shrunk_to_three_workers_can_spare_one():
-    run = Run(3, 6)
-    run.remove_workers(range(6, 18))
-    state = DetectorState(members=dict.fromkeys(range(6), 0))
-    assert len(run.advance_time(100)) >= 3
-    member_count = StageMembers(state, run.state, 0).member_count
-    assert compute_quorum(member_count, 3, VerificationConfig()).required_count == 2
+    stage.stored = decode_state(msgspec.msgpack.encode(old | {"replaced_members": {0: 3}})).members
+    for evicted_ids, expected_count in [((), 30), ([30], 30), ([29], 29)]:
+        stage.evict_workers(evicted_ids)
+        assert stage.count_members() == expected_count

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from stagewise.config import RunConfig
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
-from stagewise.detection.membership import compute_quorum
+from stagewise.detection.quorum import compute_quorum
 from stagewise.files import write_json
 from stagewise.protocol.records import Settings
 from stagewise.protocol.settings import REVISION_KEY, SettingValues, get_shared_settings

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from stagewise.config import RunConfig
 from stagewise.detection.auditor_count import compute_auditor_count
-from stagewise.detection.membership import compute_quorum
+from stagewise.detection.quorum import compute_quorum
 from stagewise.model.layout import create_layout
 from stagewise.storage.footprint import (
     PROCESS_BYTES,

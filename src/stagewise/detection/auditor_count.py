@@ -6,7 +6,7 @@ See journal/colluding-auditors.md.
 import math
 
 from stagewise.config import VerificationConfig
-from stagewise.detection.membership import compute_quorum
+from stagewise.detection.quorum import compute_quorum
 
 DEFAULT_AUDITOR_COUNT = 4
 MAX_WEIGHT_RATIO = 1.4

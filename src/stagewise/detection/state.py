@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from stagewise.detection.hand_offs.baseline import Baseline, Moments, Statistics
+from stagewise.detection.membership import Member
 from stagewise.detection.worker_record import WorkerRecord, decode_record
 from stagewise.protocol.records import Evidence
 
@@ -26,10 +27,8 @@ class DetectorState(msgspec.Struct):
     """Forward and backward."""
     records: dict[int, WorkerRecord] = {}
     """By worker ID. A worker without a failure has none."""
-    members: dict[int, int] | None = None
-    """See `membership.Members`. None before the first commit."""
-    replaced_members: dict[int, int] = {}
-    """The former `members` that newcomers have replaced. See `membership.restore_members`."""
+    members: list[Member] | None = msgspec.field(default=None, name="member_list")
+    """None before the first commit. Version 4 has another type under the key `members`."""
 
 
 class _Header(msgspec.Struct):
@@ -38,6 +37,9 @@ class _Header(msgspec.Struct):
 
 class _Version4(msgspec.Struct):
     records: dict[int, msgspec.Raw]
+    members: dict[int, int] | None = None
+    """By worker ID, `Member.last_commit_count`. Their number is the highest attendance."""
+    replaced_members: dict[int, int] = {}
 
 
 class _Version3Scores(msgspec.Struct, array_like=True):
@@ -89,6 +91,12 @@ def decode_state(data: bytes) -> DetectorState:
 def _migrate_version_4(state: DetectorState, data: bytes) -> DetectorState:
     old = msgspec.msgpack.decode(data, type=_Version4)
     records = {worker_id: decode_record(record) for worker_id, record in old.records.items()}
+    if old.members is not None:
+        entries = sorted((old.replaced_members | old.members).items())
+        state.members = [
+            Member(worker_id, min(count, len(old.members)), None, last_count)
+            for count, (worker_id, last_count) in enumerate(entries, 1)
+        ]
     return msgspec.structs.replace(state, format_version=FORMAT_VERSION, records=records)
 
 

@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Container, Mapping
 from typing import NamedTuple
 
-from stagewise.detection.membership import Quorum
+from stagewise.detection.quorum import Quorum
 
 MIN_LEAD = 2
 """A closer dispute asks further workers if there are any, so that a rival quorum can show."""
@@ -34,7 +34,7 @@ class Vote(NamedTuple):
 
     claimant_id: int
     digests: Mapping[int, bytes]
-    """By worker ID, including the claimant's."""
+    """By worker ID, including the claimant's. All others are those of voters."""
     auditor_count: int
     """This many peers confirm the claim if none contradicts it."""
     quorum: Quorum
@@ -57,19 +57,21 @@ class Vote(NamedTuple):
     def decide_claim(self) -> Decision:
         quorum, digests = self.quorum, self.digests
         if not self.is_disputed:
-            has_quorum = len(digests) >= quorum.required_count
+            has_quorum = quorum.count_voters(digests) >= quorum.required_count
             return Decision(has_quorum or self.count_missing_digests() <= 0)
         claim = digests.get(self.claimant_id)
         supporter_ids = {key for key, item in digests.items() if item == claim}
         opponent_ids = digests.keys() - supporter_ids
-        is_supported = len(supporter_ids) >= max(quorum.size, quorum.required_count)
+        supporter_count = quorum.count_voters(supporter_ids)
+        is_supported = supporter_count >= max(quorum.size, quorum.required_count)
         digest, count, rival_count = self._rank_credible_digests()
         # In a stage of two, a violation replaces the second opponent.
-        count += self.is_violation and count == 1 and quorum.member_count <= len(digests) == 2
+        is_pair = quorum.member_count <= quorum.count_voters(digests) == len(digests) == 2
+        count += self.is_violation and count == 1 and is_pair
         if count >= quorum.size > rival_count:
             outvoted_ids = frozenset(key for key, item in digests.items() if item != digest)
             return Decision(is_supported and digest == claim, outvoted_ids)
-        return Decision(is_supported and len(supporter_ids) > len(opponent_ids))
+        return Decision(is_supported and supporter_count > len(opponent_ids))
 
     def _rank_credible_digests(self) -> tuple[bytes | None, int, int]:
         """Return the most frequent digest that can blame, its count, and the next highest count."""
@@ -78,6 +80,7 @@ class Vote(NamedTuple):
             digest
             for worker_id, digest in self.digests.items()
             if worker_id not in self.violator_ids and digest != violation
+            if self.quorum.is_voter(worker_id)
         )
         (digest, count), (_, rival_count), *_ = *counts.most_common(2), (None, 0), (None, 0)
         return digest, count, rival_count

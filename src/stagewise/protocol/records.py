@@ -81,6 +81,9 @@ class WorkerMove(msgspec.Struct, frozen=True):
     stage_index: int
     record: bytes
     """Its `WorkerRecord`, as the detector of its previous stage encoded it."""
+    assigned_stage_index: int | None = None
+    """The stage that was drawn for it, if its memory cannot hold that. It is then a guest of
+    `stage_index`, where it works without a vote."""
 
 
 class Placement(msgspec.Struct, frozen=True):
@@ -108,6 +111,13 @@ class InitialStage(msgspec.Struct, frozen=True):
     """For stage 0, the encoded configuration and tokenizer files of `model.checkpoint`."""
 
 
+class Voters(msgspec.Struct, frozen=True):
+    """The workers whose digests counted at one stage, and how many had to confirm the step."""
+
+    worker_ids: tuple[int, ...]
+    required_count: int
+
+
 class StageCommit(msgspec.Struct, frozen=True):
     """The state of one stage after a committed step."""
 
@@ -129,6 +139,8 @@ class StageCommit(msgspec.Struct, frozen=True):
     """Of the settings with which the verifier ran the step."""
     kernel_version: int = 0
     """The definition of the workers' arithmetic. 0 stands for each device's own float32."""
+    voters: Voters | None = None
+    """None if they are those of the previous commit. Releases up to 0.5.0 recorded none."""
 
 
 class Validation(msgspec.Struct, frozen=True):

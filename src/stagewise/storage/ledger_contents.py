@@ -17,6 +17,7 @@ from stagewise.protocol.records import (
     Evidence,
     Placement,
     Validation,
+    Voters,
     WorkerIdentity,
 )
 from stagewise.protocol.settings import (
@@ -103,6 +104,10 @@ class LedgerContents(msgspec.Struct):
     """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
     eligible_worker_ids: list[set[int]] = []
     """By stage index, the workers that are enrolled and not evicted."""
+    guest_assignments: dict[int, int] = {}
+    """By worker ID, the `WorkerMove.assigned_stage_index` of each guest."""
+    voters: dict[int, Voters] = {}
+    """By stage index, those of the last commit."""
     enrolment_counts: dict[int, int] = {}
     """By stage index, the workers that enrolled there, wherever they are now."""
     early_departures: dict[int, set[int]] = {}
@@ -217,12 +222,20 @@ class LedgerContents(msgspec.Struct):
         is_garbage = blob_id in (*self.adopted_snapshots, *self.released_snapshots)
         return not is_garbage and get_blob_expiry(blob_id) > self.attempt_count
 
+    def get_assigned_stage(self, worker_id: int) -> int:
+        """Return the index of the only stage at which the worker can vote."""
+        return self.guest_assignments.get(worker_id, self.workers[worker_id].stage_index)
+
+    def list_assigned_workers(self, stage_index: int) -> set[int]:
+        """Return the eligible workers of a stage, without its guests."""
+        return self.eligible_worker_ids[stage_index].difference(self.guest_assignments)
+
     def list_initial_members(self, stage_index: int) -> set[int]:
         """Return the members of a stage that has not committed yet."""
-        return self.eligible_worker_ids[stage_index] | {
+        return self.list_assigned_workers(stage_index) | {
             worker_id
             for worker_id in self.early_departures.get(stage_index, ())
-            if self.workers[worker_id].stage_index != stage_index
+            if self.get_assigned_stage(worker_id) != stage_index
         }
 
     def get_worker_name(self, worker_id: int) -> str:

@@ -215,7 +215,10 @@ class LedgerState(LedgerContents):
         self._store_worker(worker)
         self.eligible_worker_ids[previous.stage_index].remove(worker.worker_id)
         self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
-        if not self.committed_step_count + self.discarded_step_count:
+        was_guest = self.guest_assignments.pop(worker.worker_id, None) is not None
+        if move.assigned_stage_index is not None:
+            self.guest_assignments[worker.worker_id] = move.assigned_stage_index
+        if not (was_guest or self.committed_step_count + self.discarded_step_count):
             self.early_departures.setdefault(previous.stage_index, set()).add(worker.worker_id)
         if move.record:
             self.worker_records[worker.worker_id] = move.record
@@ -248,7 +251,9 @@ class LedgerState(LedgerContents):
         self.holders = [stage.holders for stage in record.stages]
         contributors = (stage.contributors for stage in record.stages)
         self.committed_step_counts = _count_workers(self.committed_step_counts, contributors)
-        for stage in record.stages:
+        for stage_index, stage in enumerate(record.stages):
+            if stage.voters is not None:
+                self.voters[stage_index] = stage.voters
             _add_counts(self.accepted_microbatch_counts, stage.contributors, stage.accepted_counts)
             _add_counts(self.audited_microbatch_counts, stage.auditors, stage.audited_counts)
         audit_counts = [sum(stage.audited_counts) for stage in record.stages]

@@ -125,8 +125,9 @@ def _validate_rebalance(state: LedgerContents, record: Rebalance) -> None:
         worker = state.workers.get(move.worker_id)
         if worker is None or worker.is_pinned or move.worker_id in state.evictions:
             raise RecordError(f"worker {move.worker_id} is pinned, evicted or not enrolled")
-        if not 0 <= move.stage_index < len(state.stages):
-            raise RecordError(f"stage_index {move.stage_index} does not exist")
+        for stage_index in (move.stage_index, move.assigned_stage_index or 0):
+            if not 0 <= stage_index < len(state.stages):
+                raise RecordError(f"stage_index {stage_index} does not exist")
 
 
 def _validate_initialization(state: LedgerContents, record: Initialization) -> None:
@@ -182,6 +183,7 @@ def _validate_commit(state: LedgerContents, record: Commit) -> None:
         try:
             _validate_settings_hash(state, stage.settings_hash)
             _validate_participants(state, stage_index, stage)
+            _validate_voters(state, stage_index, stage)
             _validate_stage_blobs(state, stage_index, stage)
         except RecordError as error:
             location = f"step {record.attempt.step}, stage {stage_index}"
@@ -233,6 +235,14 @@ def _validate_participants(state: LedgerContents, stage_index: int, stage: Stage
         if worker_id not in eligible:
             raise RecordError(f"contributor {worker_id} is not enrolled in this stage")
     raise RecordError(f"contributors {stage.contributors} is empty or has duplicates")
+
+
+def _validate_voters(state: LedgerContents, stage_index: int, stage: StageCommit) -> None:
+    if (voters := stage.voters or state.voters.get(stage_index)) is None:
+        return
+    participant_ids = {*stage.contributors, *stage.auditors}.difference(state.guest_assignments)
+    if (count := len(participant_ids.intersection(voters.worker_ids))) < voters.required_count:
+        raise RecordError(f"{count} voters took part, and a step needs {voters.required_count}")
 
 
 def _validate_stage_blobs(state: LedgerContents, stage_index: int, stage: StageCommit) -> None:

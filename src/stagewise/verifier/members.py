@@ -1,68 +1,63 @@
-"""Applies the ledger's evictions and a step's live workers to the members of a stage. Pure."""
+"""Applies the ledger's evictions and moves, and the live workers, to a stage's members. Pure."""
 
 from collections.abc import Set
 
 from stagewise.config import VerificationConfig
 from stagewise.detection.membership import (
-    compute_min_member_count,
-    compute_quorum,
+    Member,
     count_members,
-    restore_members,
-    update_members,
+    create_initial_members,
+    forget_absent_members,
+    record_attendance,
+    remove_members,
 )
-from stagewise.detection.state import DetectorState
-from stagewise.protocol.records import OPERATOR_CHECK
+from stagewise.detection.quorum import Quorum, compute_quorum, select_quorum
 from stagewise.storage.ledger_state import LedgerState
 
 
 class StageMembers:
-    """The members of `state` after the evictions in `ledger`."""
+    """The members of one stage, as of the last `follow_ledger`."""
 
-    def __init__(self, state: DetectorState, ledger: LedgerState, stage_index: int) -> None:
-        self._state = state
-        self._initial_ids = ledger.list_initial_members(stage_index)
+    def __init__(self, stage_index: int, config: VerificationConfig) -> None:
+        self._stage_index = stage_index
+        self._config = config
+        self._members: list[Member] = []
+        self._assigned_ids = frozenset[int]()
+        self._commit_count = 0
+
+    @property
+    def member_count(self) -> int:
+        return count_members(self._members)
+
+    def follow_ledger(self, stored: list[Member] | None, ledger: LedgerState) -> None:
+        """`stored` is None before the first commit, when every enrolled worker is a member."""
+        stage_index = self._stage_index
         self._commit_count = ledger.committed_step_count + ledger.discarded_step_count
-        # An eviction at another stage removes no colluder from this one. It counts only if
-        # all remaining workers are no quorum, so that evicting the absent ones ends a stall.
-        count = count_members(state.members, self._initial_ids)
-        quorum = compute_quorum(count, 0, VerificationConfig())
-        has_quorum = len(ledger.eligible_worker_ids[stage_index]) >= quorum.size
-        if not has_quorum:
-            self._initial_ids -= ledger.evictions.keys()
-        self._evicted_ids = {
-            key
-            for key in ledger.evictions.keys() & {*(state.members or ()), *state.replaced_members}
-            if ledger.workers[key].stage_index == stage_index or not has_quorum
+        self._assigned_ids = frozenset(ledger.list_assigned_workers(stage_index))
+        if stored is None:
+            initial_ids = ledger.list_initial_members(stage_index)
+            stored = create_initial_members(initial_ids, self._commit_count)
+        # An eviction at another stage removes no colluder from this one.
+        evicted_ids = {
+            key for key in ledger.evictions if ledger.get_assigned_stage(key) == stage_index
         }
-        operator_evicted_ids = {
-            key
-            for key in self._evicted_ids
-            if ledger.evictions[key].evidence.check == OPERATOR_CHECK
-        }
-        self._members = state.members and restore_members(
-            state.members,
-            state.replaced_members,
-            ledger.eligible_worker_ids[stage_index],
-            self._evicted_ids,
-            operator_evicted_ids,
-        )
-        self.member_count = count_members(self._members, self._initial_ids)
+        self._members = remove_members(stored, evicted_ids)
 
-    def update_state(
-        self, live_ids: Set[int], prompt_ids: Set[int], config: VerificationConfig
-    ) -> None:
-        """Store the members after the next commit."""
-        members = self._state.members = update_members(
-            self._members,
-            self._initial_ids,
-            live_ids,
-            prompt_ids,
-            self._commit_count,
-            forgets_absent=config.min_live_workers != "auto",
-            min_count=compute_min_member_count(config),
-        )
-        self._state.replaced_members = {
-            key: count
-            for key, count in (self._state.replaced_members | (self._members or {})).items()
-            if key not in members and key not in self._evicted_ids
-        }
+    def select_quorum(
+        self, connected_ids: Set[int], live_ids: Set[int], prompt_ids: Set[int]
+    ) -> Quorum:
+        """Return the quorum of the next attempt. `live_ids` are those that can take a task."""
+        assigned_ids, members = self._assigned_ids, self._record_attendance(live_ids, prompt_ids)
+        counts = count_members(members), len(connected_ids & assigned_ids)
+        full = compute_quorum(*counts, self._config)._replace(voter_ids=assigned_ids)
+        moved_ids = {member.worker_id for member in members} - assigned_ids
+        return select_quorum(full, members, moved_ids, live_ids & assigned_ids, self._config)
+
+    def list_next_members(self, live_ids: Set[int], prompt_ids: Set[int]) -> list[Member]:
+        """Return the members to store with the next commit."""
+        members = self._record_attendance(live_ids, prompt_ids)
+        return forget_absent_members(members, self._commit_count, self._config)
+
+    def _record_attendance(self, live_ids: Set[int], prompt_ids: Set[int]) -> list[Member]:
+        attendance = live_ids & self._assigned_ids, prompt_ids & self._assigned_ids
+        return record_attendance(self._members, *attendance, self._commit_count)

@@ -8,7 +8,7 @@ from stagewise.detection.detector import StageDetector
 from stagewise.exact import KERNEL_VERSION
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.records import AttemptId, BlobId
+from stagewise.protocol.records import AttemptId, BlobId, Voters
 from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.protocol.trusted import (
     Abort,
@@ -30,7 +30,6 @@ from stagewise.transport.host import Host
 from stagewise.verifier.attempt.flow import Inbox, Sender
 from stagewise.verifier.attempt.open_attempt import OpenAttempt
 from stagewise.verifier.durability import StageStorage, is_same_version
-from stagewise.verifier.members import StageMembers
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.workers import StageWorkers
 
@@ -102,7 +101,7 @@ class Stage:
         update = await run_blocking(apply_gradient, *arguments, len(admitted))
         if divergence := await run_blocking(find_divergence, self.state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
-        self._update_members(attempt, ledger)
+        self._update_members(attempt)
         uploads = (check.upload for check in attempt.reduction.uploads.list_accepted())
         worker_ids = {key for upload in uploads for key in upload.list_supporter_ids()}
         self.workers.pool.violators.record_commit(request.attempt.number, worker_ids)
@@ -121,6 +120,7 @@ class Stage:
                 kernel_version=KERNEL_VERSION,
                 accepted_counts=tuple(accepted_counts[worker_id] for worker_id in contributors),
                 audited_counts=tuple(audited_counts[worker_id] for worker_id in auditors),
+                voters=self._describe_changed_voters(attempt, ledger),
             )
         )
 
@@ -153,8 +153,7 @@ class Stage:
         eligible_ids = ledger.eligible_worker_ids[stage_index]
         self.workers.pool.strikes.adopt_records(ledger.worker_records, eligible_ids)
         self.workers.disconnect_ineligible(eligible_ids)
-        members = StageMembers(self._detector.state, ledger, stage_index)
-        self.workers.pool.member_count = members.member_count
+        self.workers.pool.members.follow_ledger(self._detector.state.members, ledger)
         self.workers.accepted_counts = ledger.accepted_microbatch_counts
         self.workers.audited_counts = ledger.audited_microbatch_counts
         for attempt_id in list(self._attempts):
@@ -201,12 +200,17 @@ class Stage:
             raise RequestError("stalled", "the verifier restarted during the attempt")
         return self._attempts[attempt]
 
-    def _update_members(self, attempt: OpenAttempt, ledger: LedgerState) -> None:
+    def _describe_changed_voters(self, attempt: OpenAttempt, ledger: LedgerState) -> Voters | None:
+        quorum, stage_index = attempt.reduction.auditors.quorum, self._layout.stage_index
+        worker_ids = filter(quorum.is_voter, sorted(ledger.list_assigned_workers(stage_index)))
+        voters = Voters(tuple(worker_ids), quorum.required_count)
+        return None if voters == ledger.voters.get(stage_index) else voters
+
+    def _update_members(self, attempt: OpenAttempt) -> None:
         links = self.workers.pool.list_live_links(attempt.tasks.replica_hash)
-        StageMembers(self._detector.state, ledger, self._layout.stage_index).update_state(
+        self._detector.state.members = self.workers.pool.members.list_next_members(
             {link.worker_id for link in links},
             {link.worker_id for link in self.workers.pool.select_prompt_links(links)},
-            self._config.verification,
         )
 
     def _update_detector(self, attempt: OpenAttempt | None, clean: list[int]) -> bytes:

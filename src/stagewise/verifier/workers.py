@@ -128,7 +128,7 @@ class StageWorkers:
     def find_stall_cause(self, enrolled_count: int, start_count: int) -> str | None:
         """Return why no attempt can open. It waits until `start_count` workers have joined."""
         live = self.pool.list_live_links(self.feed.replica_hash)
-        ready_count = _count_ready_links(live)
+        ready_count = len(_list_ready_workers(live))
         joined_count = sum(link.is_measured for link in self.pool.links.values())
         shortage = self._select_workers(self.feed.replica_hash)
         min_count = self.pool.quorum.required_count
@@ -166,12 +166,11 @@ class StageWorkers:
     def _select_workers(self, replica_hash: str) -> str | None:
         """Return the cause of a stall, if there are too few."""
         self.pool.select_workers(replica_hash)
-        live = self.pool.list_live_links(replica_hash)
-        ready_count = _count_ready_links(live)
+        ready_ids = _list_ready_workers(self.pool.list_live_links(replica_hash))
         if not self.pool.selection.links:
             return NO_WORKER_CAUSE
-        if ready_count < self.pool.quorum.required_count:
-            return self.pool.quorum.describe_shortage(ready_count, "are live")
+        if self.pool.quorum.count_voters(ready_ids) < self.pool.quorum.required_count:
+            return self.pool.quorum.describe_shortage(ready_ids, "are live")
         return None
 
     def _describe_activity(self, link: WorkerLink) -> str:
@@ -194,5 +193,5 @@ class StageWorkers:
                     link.connection.close("drained")
 
 
-def _count_ready_links(links: list[WorkerLink]) -> int:
-    return sum(not (link.is_overdue or link.is_draining) for link in links)
+def _list_ready_workers(links: list[WorkerLink]) -> list[int]:
+    return [link.worker_id for link in links if not (link.is_overdue or link.is_draining)]

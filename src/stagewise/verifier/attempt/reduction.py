@@ -159,12 +159,13 @@ class Reduction:
         contributor_ids = {check.link.worker_id for check in accepted}
         if len(contributor_ids) == 1 or self._tasks.pool.config.verification.audit_fraction < 1:
             worker_ids |= contributor_ids
-        if (missing_count := auditors.quorum.required_count - len(worker_ids)) <= 0:
+        missing_count = auditors.quorum.required_count - auditors.quorum.count_voters(worker_ids)
+        if missing_count <= 0:
             return False
         mean_size = len(self.admitted) // len(accepted)
         links = auditors.draw_auditors(missing_count, mean_size, worker_ids | asked_ids, True)
         if not links:
-            cause = auditors.quorum.describe_shortage(len(worker_ids), "answered")
+            cause = auditors.quorum.describe_shortage(worker_ids, "answered")
             raise RequestError("stalled", cause)
         added_links: dict[ShareCheck, list[WorkerLink]] = {}
         for link in links:

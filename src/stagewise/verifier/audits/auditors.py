@@ -65,7 +65,9 @@ class Auditors:
 
     def create_vote(self, claim: Claim, auditor_count: int, excluded_ids: Container[int]) -> Vote:
         digests = {
-            key: item.digest for key, item in claim.reviews.items() if key not in excluded_ids
+            key: item.digest
+            for key, item in claim.reviews.items()
+            if key not in excluded_ids and self.quorum.is_voter(key)
         }
         if claim.worker_id != NO_CLAIMANT_ID:
             digests[claim.worker_id] = claim.digest
@@ -75,6 +77,8 @@ class Auditors:
         # A colluder that was caught must not help to confirm the next forgery.
         auditor_count += sum(self._pool.detector.count_strikes(key) > 0 for key in digests)
         auditor_count = min(auditor_count, max_count)
+        if auditor_count and claim.worker_id != NO_CLAIMANT_ID:
+            auditor_count += not self.quorum.is_voter(claim.worker_id)
         context = self.quorum, self._pool.violators, claim.is_violation
         return Vote(claim.worker_id, digests, auditor_count, *context)
 
@@ -116,7 +120,7 @@ class Auditors:
                 f"decides it. {REPAIR_ADVICE}"
             )
         else:
-            self.problem = self.quorum.describe_shortage(len(vote.digests), "answered")
+            self.problem = self.quorum.describe_shortage(vote.digests, "answered")
 
     def refute_claim(self, claim: Claim, name: str, reference: str) -> None:
         detail = f"its {name} differed from {reference}"
@@ -140,14 +144,15 @@ class Auditors:
     def _list_tiers(self, is_last_resort: bool = False) -> Sequence[list[WorkerLink]]:
         """Return the candidates of the draw, in order of preference."""
         pool, selector = self._pool, self._pool.selector
-        live = pool.list_live_links(self.tasks.replica_hash)
+        links = pool.list_live_links(self.tasks.replica_hash)
+        live = [link for link in links if self.quorum.is_voter(link.worker_id)]
         prompt = [
             link for link in pool.select_prompt_links(live) if link.worker_id not in self.silent_ids
         ]
         tiers = [selector.select_reliable_links(prompt), prompt]
         if is_last_resort:
             usable = selector.select_prompt_links(
-                live, pool.member_count, LAST_RESORT_DURATION_RATIO
+                live, pool.members.member_count, LAST_RESORT_DURATION_RATIO
             )
             tiers.append(usable + [link for link in live if link.is_overdue])
         credible = [

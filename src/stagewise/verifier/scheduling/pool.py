@@ -7,12 +7,13 @@ from dataclasses import dataclass
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
-from stagewise.detection.membership import compute_quorum
+from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.detection.violators import Violators
 from stagewise.detection.worker_states import Outcome
 from stagewise.protocol.worker import DUPLICATE_KEY_REASON
 from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
+from stagewise.verifier.members import StageMembers
 from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.selection import Selection, Selector
@@ -61,8 +62,7 @@ class WorkerPool:
         )
         self.selection = Selection({})
         """For the next attempt."""
-        self.member_count = 0
-        """As of the last commit."""
+        self.members = StageMembers(codecs.layout.stage_index, config.verification)
         self.quorum = compute_quorum(0, 0, config.verification)
         """Of the next attempt."""
         self.flow_seconds = 0.0
@@ -99,14 +99,17 @@ class WorkerPool:
         ]
 
     def select_prompt_links(self, live: list[WorkerLink]) -> list[WorkerLink]:
-        return self.selector.select_prompt_links(live, self.member_count)
+        return self.selector.select_prompt_links(live, self.members.member_count)
 
     def select_workers(self, replica_hash: str) -> None:
         """Set `selection` and `quorum`."""
         live = [link for link in self.list_live_links(replica_hash) if not link.is_draining]
         prompt = self.select_prompt_links(live)
-        member_count = max(self.member_count, len(prompt))
-        self.quorum = compute_quorum(member_count, len(self.links), self.config.verification)
+        self.quorum = self.members.select_quorum(
+            self.links.keys(),
+            {link.worker_id for link in live if not link.is_overdue},
+            {link.worker_id for link in prompt},
+        )
         self.capacity.depth = len(self._attempts) + 1
         self.selection = self.selector.select_contributors(live, prompt, self.capacity.depth)
         links, starved_ids = self.selection
