@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from stagewise.config import ModelConfig
+from stagewise.config import ModelConfig, VerificationConfig
 from stagewise.coordinator.enrolment import create_identities, list_unpinned_workers
 from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
 from stagewise.protocol.records import (
@@ -18,6 +18,7 @@ from stagewise.protocol.records import (
 )
 from stagewise.protocol.trusted import Application, StageReport, WorkerReport
 from stagewise.storage.errors import RecordError
+from stagewise.verifier.members import StageMembers
 from tests.storage.records import create_state
 
 TIMEOUT_SECONDS = 30
@@ -31,15 +32,19 @@ class Run:
             WorkerIdentity(index, index // stage_size, index.to_bytes(2), str(index), "", is_pinned)
             for index in range(stage_count * stage_size)
         )
-        genesis = Genesis("run", ModelConfig(stage_count=stage_count))
+        genesis = Genesis("run", ModelConfig(stage_count=stage_count, layer_count=stage_count))
         self.state = create_state([genesis, Enrolment(workers)])
         self.online = {key: WorkerReport(key, "active", 1e6) for key in self.state.workers}
         self.loading_stages, self.required_worker_count = set(), 0
+        self.oversized_stages = {}
         self.census, self.now = WorkerCensus(), 0
         self.advance_time(0)
 
     def remove_workers(self, worker_ids):
         self.online = {key: item for key, item in self.online.items() if key not in worker_ids}
+
+    def count_required_workers(self, stage_index):
+        return self.required_worker_count
 
     def advance_time(self, seconds, seed=0):
         """Apply and return the moves that are then due."""
@@ -49,7 +54,8 @@ class Run:
                 None,
                 [self.online[key] for key in sorted(keys & self.online.keys())],
                 index not in self.loading_stages,
-                self.required_worker_count,
+                self.count_required_workers(index),
+                oversized_stages=self.oversized_stages,
             )
             for index, keys in enumerate(self.state.eligible_worker_ids)
         ]
@@ -60,6 +66,15 @@ class Run:
 
     def count_workers(self):
         return [len(keys & self.online.keys()) for keys in self.state.eligible_worker_ids]
+
+
+class RunWithMembers(Run):
+    """Each stage reports the quorum of its verifier."""
+
+    def count_required_workers(self, stage_index):
+        members = StageMembers(stage_index, VerificationConfig())
+        members.follow_ledger(None, self.state)
+        return members.select_quorum(*[self.online.keys()] * 3).required_count
 
 
 def test_empty_stage_is_filled_after_the_timeout_and_only_once():
@@ -250,12 +265,66 @@ def test_endless_downloads_of_a_larger_stage_neither_block_nor_drain_the_donors(
     assert 6 < run.count_workers()[0] <= 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attackers could select a stage")
+def test_donor_that_has_shrunk_to_three_workers_can_spare_one():
+    run, evidence = RunWithMembers(3, 6), Evidence("operator", 0, 0, 0.0, 0.0, "")
+    run.remove_workers(range(6, 18))
+    run.state.apply(Eviction(tuple(EvictionDecision(key, evidence) for key in range(6, 18))))
+    for _ in range(5):
+        run.advance_time(100)
+    assert run.count_workers() == list(map(run.count_required_workers, range(3))) == [2, 2, 2]
+
+
+def test_outage_of_another_stage_does_not_lower_the_quorum_of_a_donor():
+    run = RunWithMembers(2, 6)
+    for _ in range(200):
+        run.remove_workers(run.state.eligible_worker_ids[1])
+        run.advance_time(100)
+    assert run.count_workers()[0] == run.count_required_workers(0) == 3
+
+
 def test_worker_that_cannot_hold_its_new_stage_is_moved_again():
     run = Run(3, 6)
     run.remove_workers(range(12, 15))
     worker_id = run.advance_time(100)[0].worker_id
-    run.remove_workers([worker_id])  # The last stage exceeds its memory.
+    run.remove_workers([worker_id])
+    run.oversized_stages[worker_id] = (2,)
     for _ in range(10):
         run.advance_time(1000)
     assert run.state.workers[worker_id].stage_index != 2
+
+
+def test_worker_is_not_moved_to_a_stage_that_exceeds_its_memory():
+    for seed in range(50):
+        run = Run(3, 12)
+        run.oversized_stages = dict.fromkeys(range(12, 18), (0, 2))
+        run.remove_workers(range(24, 36))
+        for _ in range(10):
+            run.advance_time(100, seed)
+            assert run.state.eligible_worker_ids[1].issuperset(range(12, 18))
+        assert run.count_workers()[2] >= 6
+
+
+def test_claim_of_too_little_memory_does_not_keep_a_vote_or_gain_one():
+    def count_votes_at_stage_1(claimant_ids):
+        counts = Counter()
+        for seed in range(2000):
+            run = Run(3, 4)
+            run.oversized_stages = dict.fromkeys(claimant_ids, (0, 2))
+            run.remove_workers(range(8, 12))
+            run.advance_time(100, seed)
+            run.advance_time(1, seed)
+            counts.update(run.state.list_assigned_workers(1))
+            assert run.state.eligible_worker_ids[1].issuperset(claimant_ids)
+        return counts
+
+    with_claim, without_claim = count_votes_at_stage_1([0, 4]), count_votes_at_stage_1([0])
+    assert with_claim[0] == 0 and with_claim[4] <= without_claim[4]
+
+
+def test_guest_returns_to_its_drawn_stage_with_more_memory_but_only_once():
+    run, move_count = Run(3, 30), 0
+    for index in range(10):
+        run.oversized_stages = {} if index % 2 else {0: (0, 2)}
+        move_count += len(run.advance_time(100))
+        assert (0 in run.state.list_assigned_workers(0)) == (index == 1)
+    assert move_count == 3

@@ -102,7 +102,7 @@ def command(
     click.echo(f"Joining run {invitation.run_id} on {device_name}. Key in {state_directory}")
     click.echo(KERNEL_NOTICE)
 
-    from stagewise.worker.device import create_tested_executor
+    from stagewise.worker.device import create_tested_executor, list_oversized_stages
     from stagewise.worker.node import run_worker
 
     console = create_console()
@@ -126,6 +126,7 @@ def command(
             ),
             receipt=read_receipt(state_directory),
             on_receipt=functools.partial(save_receipt, state_directory),
+            list_oversized_stages=functools.partial(list_oversized_stages, device_name=device_name),
         )
         try:
             progress = run_event_loop(_run_with_display(console, run_node))

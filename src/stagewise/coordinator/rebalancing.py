@@ -6,9 +6,10 @@ The slowest stage sets the pace. journal/rebalancing.md has the measurements beh
 import math
 import random
 import statistics
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from stagewise.coordinator.guests import collect_oversized_stages, plan_guest_moves
 from stagewise.protocol.records import WorkerMove
 from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
@@ -40,6 +41,9 @@ class WorkerCensus:
         self.move_count = 0
         self.recent_move_count = 0.0
         """Like `move_count`, and it falls by 1 in `MOVE_DECAY_SECONDS`."""
+        self.returned_ids: set[int] = set()
+        """The workers that have been guests, and have had a vote since. No guest counts."""
+        self._guest_assignments: dict[int, int] | None = None
         self._update_time = -math.inf
         self._download_deadlines: dict[int, float] = {}
         self._step_count = 0
@@ -66,9 +70,10 @@ class WorkerCensus:
         decay, self._update_time = (now - self._update_time) / MOVE_DECAY_SECONDS, now
         self.recent_move_count = max(0.0, self.recent_move_count - decay)
         self._forget_missing_workers(ledger, now, arrival_seconds)
+        self._follow_guests(ledger.guest_assignments)
         counted_ids = []
         for stage_index, report in enumerate(reports):
-            worker_ids = sorted(ledger.eligible_worker_ids[stage_index])
+            worker_ids = sorted(ledger.list_assigned_workers(stage_index))
             for worker_id in worker_ids:
                 if self._stage_indices.get(worker_id) != stage_index:
                     self._expect_arrival(worker_id, now, arrival_seconds)
@@ -96,12 +101,22 @@ class WorkerCensus:
         self.overdue_ids = {key for key, end in self._download_deadlines.items() if end <= now}
         self.weights = self._weigh_workers(counted_ids)
 
+    def _follow_guests(self, assignments: Mapping[int, int]) -> None:
+        """A draw uses the budget of moves even if the worker cannot follow it."""
+        if (previous := self._guest_assignments) is not None:
+            self.returned_ids |= previous.keys() - assignments.keys()
+            draw_count = len(assignments.items() - previous.items())
+            self.move_count += draw_count
+            self.recent_move_count += draw_count
+        self._guest_assignments = dict(assignments)
+
     def _forget_missing_workers(self, ledger: LedgerState, now: float, seconds: float) -> None:
         """Allow one more move for each newcomer, and one at intervals that double.
 
         The missing workers may have left the run, and their stage must not wait for them for ever.
         """
-        count = sum(len(keys - self._stage_indices.keys()) for keys in ledger.eligible_worker_ids)
+        known_ids = self._stage_indices.keys() | ledger.guest_assignments.keys()
+        count = sum(len(keys - known_ids) for keys in ledger.eligible_worker_ids)
         missing_ids = sorted(self.expected_ids - self.ready_ids)
         if not missing_ids:
             self._retry_time, self._retry_seconds = now + seconds, seconds
@@ -159,11 +174,17 @@ class _StagePlan:
     """The stage stalls with fewer ready workers."""
     safe_count: int
     """This many include a quorum of honest workers."""
+    is_complete: bool
+    """All of its workers have the weights, so those that a draw leaves are a list of voters."""
     is_short: bool = False
 
     @property
     def is_stalled(self) -> bool:
         return self.ready_count < self.min_count
+
+    @property
+    def exceeds_quorum(self) -> bool:
+        return len(self.usable_ids) > self.min_count
 
 
 def plan_moves(
@@ -176,8 +197,11 @@ def plan_moves(
     """Fill each short stage from the largest ones, which keep `min_count` workers and a quorum.
 
     A donor's workers are drawn uniformly from all that are enrolled, until one has the weights.
-    No worker can therefore stay by being slow, absent or a suspect.
+    No worker can therefore keep its vote by being slow, absent, a suspect or short of memory.
     """
+    if guest_moves := plan_guest_moves(ledger, reports, census.returned_ids, generator):
+        return guest_moves
+    oversized_stages = collect_oversized_stages(ledger, reports)
     stages = [
         _create_stage_plan(ledger, index, reports[index], census, min_count)
         for index in range(len(census.weights))
@@ -193,13 +217,14 @@ def plan_moves(
     moves: list[WorkerMove] = []
     while targets:
         target = min(targets, key=lambda stage: (not stage.is_stalled, stage.capacity))
-        donors = [stage for stage in stages if _can_donate(stage, target)]
+        donors = [stage for stage in stages if _can_donate(stage, target, oversized_stages)]
         is_allowed = (stall_budget if target.is_stalled else remaining_count) >= 1
         if not (donors and is_allowed and _can_receive(target, min_count)):
             targets.remove(target)
             continue
-        donor = max(generator.sample(donors, len(donors)), key=lambda stage: stage.capacity)
-        moves += _draw_moves(donor, target, census, generator)
+        shuffled = generator.sample(donors, len(donors))
+        donor = max(shuffled, key=lambda stage: (stage.exceeds_quorum, stage.capacity))
+        moves += _draw_moves(donor, target, census, oversized_stages, generator)
         remaining_count -= 1
         stall_budget -= 1
     return tuple(moves)
@@ -212,13 +237,14 @@ def _create_stage_plan(
     census: WorkerCensus,
     min_count: int,
 ) -> _StagePlan:
-    eligible_ids, weights = ledger.eligible_worker_ids[index], census.weights[index]
+    eligible_ids, weights = ledger.list_assigned_workers(index), census.weights[index]
     online = {item.worker_id: item for item in _list_online_workers(ledger, index, report)}
     quorum_size = report.required_worker_count if report else 0
+    usable_ids = {key for key, item in online.items() if item.state != "downloading"}
     return _StagePlan(
         index=index,
         online=online,
-        usable_ids={key for key, item in online.items() if item.state != "downloading"},
+        usable_ids=usable_ids,
         movable_ids=[key for key in sorted(eligible_ids) if not ledger.workers[key].is_pinned],
         capacity=sum(weights.values()),
         live_count=len(weights),
@@ -227,16 +253,25 @@ def _create_stage_plan(
         expected_count=len(census.expected_ids & eligible_ids),
         min_count=max(min_count, quorum_size),
         safe_count=max(min_count, 2 * quorum_size - 1),
+        is_complete=usable_ids == eligible_ids,
     )
 
 
-def _can_donate(donor: _StagePlan, target: _StagePlan) -> bool:
-    if donor is target or donor.usable_ids.isdisjoint(donor.movable_ids):
+def _can_donate(
+    donor: _StagePlan, target: _StagePlan, oversized_stages: Mapping[int, Sequence[int]]
+) -> bool:
+    large_ids = (
+        key for key in donor.movable_ids if target.index not in oversized_stages.get(key, ())
+    )
+    if donor is target or donor.usable_ids.isdisjoint(large_ids):
         return False
     if target.is_stalled:
         # A larger target waits only for its downloads.
         is_larger = donor.live_count >= target.live_count - target.overdue_count
-        return is_larger and len(donor.usable_ids) > donor.min_count
+        # A donor goes below its quorum only if the run has shrunk, and not for an outage.
+        is_reachable = bool(target.usable_ids) and not target.expected_count
+        can_shrink = is_reachable and donor.is_complete and len(donor.usable_ids) > target.min_count
+        return is_larger and (donor.exceeds_quorum or can_shrink)
     # The donor must stay at least as large as the target, or the worker could move back.
     is_larger = not donor.is_short and donor.capacity - target.capacity >= 2
     return is_larger and len(donor.usable_ids) > donor.safe_count
@@ -255,23 +290,32 @@ def _can_receive(target: _StagePlan, probe_count: int) -> bool:
 
 
 def _draw_moves(
-    donor: _StagePlan, target: _StagePlan, census: WorkerCensus, generator: random.Random
+    donor: _StagePlan,
+    target: _StagePlan,
+    census: WorkerCensus,
+    oversized_stages: Mapping[int, Sequence[int]],
+    generator: random.Random,
 ) -> list[WorkerMove]:
-    """Move workers up to the first one that has the weights."""
+    """Move workers up to the first with the weights. One that lacks the memory stays as a guest."""
     moves = []
     while True:
         worker_id = donor.movable_ids.pop(generator.randrange(len(donor.movable_ids)))
         report = donor.online.get(worker_id)
-        moves.append(WorkerMove(worker_id, target.index, report.record if report else b""))
+        record = report.record if report else b""
+        if can_move := target.index not in oversized_stages.get(worker_id, ()):
+            moves.append(WorkerMove(worker_id, target.index, record))
+        else:
+            moves.append(WorkerMove(worker_id, donor.index, record, target.index))
         if (
             weight := census.weights[donor.index].get(worker_id, 1.0 if report else None)
         ) is not None:
             donor.capacity -= weight
             donor.live_count -= 1
-            target.capacity += weight
-            target.live_count += 1
-            target.ready_count += 1
-            target.expected_count += 1
+            if can_move:
+                target.capacity += weight
+                target.live_count += 1
+                target.ready_count += 1
+                target.expected_count += 1
         if worker_id in donor.usable_ids:
             donor.usable_ids.remove(worker_id)
             return moves
@@ -281,5 +325,5 @@ def _list_online_workers(
     ledger: LedgerState, stage_index: int, report: StageReport | None
 ) -> list[WorkerReport]:
     """A report may predate a move or an eviction."""
-    eligible, workers = ledger.eligible_worker_ids[stage_index], report.workers if report else []
+    eligible, workers = ledger.list_assigned_workers(stage_index), report.workers if report else []
     return [item for item in workers if item.state != "offline" and item.worker_id in eligible]

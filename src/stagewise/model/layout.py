@@ -148,6 +148,12 @@ def validate_model(model: ModelConfig) -> None:
             raise ValueError(f"{name} ({length}) must be at most {MAX_PRODUCT_LENGTH}")
 
 
+def list_smallest_stages(model: ModelConfig) -> list[int]:
+    """Return the indices of the stages with the fewest parameters."""
+    counts = [create_layout(model, index).parameter_count for index in range(model.stage_count)]
+    return [index for index, count in enumerate(counts) if count == min(counts)]
+
+
 @cache
 def create_layout(model: ModelConfig, stage_index: int) -> StageLayout:
     """Return the layout of one stage.

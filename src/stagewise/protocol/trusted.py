@@ -232,6 +232,8 @@ class StageReport(msgspec.Struct, frozen=True):
     last_snapshot: BlobId | None = None
     """The last one that the stage has written since its load."""
     is_snapshot_due: bool = False
+    oversized_stages: dict[int, tuple[int, ...]] = msgspec.field(default_factory=dict)
+    """By worker ID, the value in its last `Join`, unless that is empty."""
 
 
 class Capacity(msgspec.Struct, frozen=True):

@@ -78,6 +78,8 @@ class Join(Message, frozen=True):
     """This run has admitted the key before, so a ledger that lacks it has lost records."""
     receipt: Annotated[bytes, msgspec.Meta(max_length=MAX_RECEIPT_BYTES)] = b""
     """The content of the worker's latest `LedgerReceipt`."""
+    oversized_stages: tuple[int, ...] = ()
+    """The indices of the stages that exceed the worker's memory, once it knows the model."""
 
 
 class Admission(Message, frozen=True):

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Mapping
 from stagewise import __version__
 from stagewise.config import RunConfig
 from stagewise.exact import KERNEL_VERSION
+from stagewise.model.layout import list_smallest_stages
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import OPERATOR_CHECK, Evidence, WorkerIdentity
 from stagewise.protocol.trusted import Application, LostOwner
@@ -80,6 +81,15 @@ class Admissions:
         self.applications: dict[str, Application] = {}
         """By invitation ID, those for which a `Join` waits."""
         self._admitted_applications: dict[int, Application] = {}
+        self._oversized_stages = defaultdict[int, dict[int, tuple[int, ...]]](dict)
+
+    def collect_oversized_stages(self, stage_index: int) -> dict[int, tuple[int, ...]]:
+        """Return `StageReport.oversized_stages`, and forget the workers that have left."""
+        declarations, ledger = self._oversized_stages[stage_index], self._mirror.state
+        for worker_id in list(declarations):
+            if worker_id not in ledger.eligible_worker_ids[stage_index]:
+                del declarations[worker_id]
+        return dict(declarations)
 
     def list_applications(self) -> list[Application]:
         """Return what the coordinator has yet to record. No `Join` waits for a changed name."""
@@ -126,6 +136,7 @@ class Admissions:
             settings_hash = self._mirror.state.settings_hash
             is_served = admission.eviction is None and admission.owner == self._name
             if is_served and not connection.is_closed:
+                self._check_memory(identity, request)
                 self._replace_admitted(identity.worker_id, connection)
                 self._admitted_applications[identity.worker_id] = Application(
                     identity.public_key,
@@ -256,6 +267,17 @@ class Admissions:
             kernel_version=KERNEL_VERSION,
             eviction=Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, detail),
         )
+
+    def _check_memory(self, identity: WorkerIdentity, request: Join) -> None:
+        """A worker that no move can help is admitted, and then exits with its own error."""
+        model, declarations = self._mirror.state.model, self._oversized_stages[identity.stage_index]
+        indices = set(request.oversized_stages).intersection(range(model.stage_count))
+        declarations.pop(identity.worker_id, None)
+        if indices and indices.isdisjoint(list_smallest_stages(model)) and not identity.is_pinned:
+            declarations[identity.worker_id] = tuple(sorted(indices))
+            if identity.stage_index in indices:
+                detail = f"stage {identity.stage_index} exceeds this worker's memory"
+                raise RequestError("unavailable", f"{detail}, so it waits for a smaller one")
 
     def _replace_admitted(self, worker_id: int, connection: Connection) -> None:
         """Keep one connection for each worker, so that an identity cannot hoard sockets."""

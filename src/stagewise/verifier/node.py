@@ -7,6 +7,7 @@ import logging
 from collections import deque
 from collections.abc import Awaitable
 
+import msgspec
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
@@ -317,7 +318,11 @@ class Verifier:
             ledger_length=self._mirror.state.length,
             disk_error=self._disk_error,
             stages={
-                index: hosted.create_report(poll.activity) for index, hosted in self._stages.items()
+                index: msgspec.structs.replace(
+                    hosted.create_report(poll.activity),
+                    oversized_stages=self._admissions.collect_oversized_stages(index),
+                )
+                for index, hosted in self._stages.items()
             },
             applications=self._admissions.list_applications(),
             peer_silent_seconds=self._prober.get_silent_seconds(),

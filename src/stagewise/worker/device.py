@@ -8,7 +8,7 @@ import shutil
 import torch
 
 from stagewise.codecs.conformance import find_codec_mismatch
-from stagewise.config import CompressionConfig
+from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.exact.selection import ConformanceError
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
@@ -56,7 +56,11 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
     device = select_device(device_name)
     set_current_device(device)
     torch.set_float32_matmul_precision("highest")  # An environment variable can enable TF32.
-    _check_memory(layout, device)
+    if shortage := _find_memory_shortage(layout, device):
+        raise WorkerError(
+            f"{shortage} {MEMORY_REMEDY} The invitation stays valid for this state directory."
+            f"{_describe_smaller_stage(layout)}"
+        )
     try:
         return _select_correct_executor(layout, device)
     except ConformanceError as error:
@@ -67,6 +71,13 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
         raise WorkerError(
             f"Stage {layout.stage_index} needs more memory than is free. {MEMORY_REMEDY}"
         ) from error
+
+
+def list_oversized_stages(model: ModelConfig, device_name: str = "auto") -> tuple[int, ...]:
+    """Return the indices of the stages that need more memory than is free."""
+    device = select_device(device_name)
+    layouts = [create_layout(model, index) for index in range(model.stage_count)]
+    return tuple(item.stage_index for item in layouts if _find_memory_shortage(item, device))
 
 
 def _select_correct_executor(layout: StageLayout, device: torch.device) -> StageExecutor:
@@ -108,7 +119,7 @@ def _measure_program_bytes() -> int:
 
 
 def _describe_smaller_stage(layout: StageLayout) -> str:
-    """The run does not move a worker on request, because attackers could then select a stage."""
+    """The run does not move a worker whose invitation names a stage."""
     layouts = [create_layout(layout.model, index) for index in range(layout.model.stage_count)]
     smallest = min(layouts, key=estimate_device_bytes)
     if estimate_device_bytes(smallest) >= estimate_device_bytes(layout):
@@ -119,7 +130,7 @@ def _describe_smaller_stage(layout: StageLayout) -> str:
     )
 
 
-def _check_memory(layout: StageLayout, device: torch.device) -> None:
+def _find_memory_shortage(layout: StageLayout, device: torch.device) -> str | None:
     checks = []
     if is_cuda := device.type == "cuda":
         checks.append((f"on {device}", estimate_device_bytes(layout), _measure_free_bytes(device)))
@@ -128,8 +139,8 @@ def _check_memory(layout: StageLayout, device: torch.device) -> None:
     checks.append(("of system memory", host_bytes, free_bytes))
     for location, required, available in checks:
         if required > available:
-            raise WorkerError(
+            return (
                 f"Stage {layout.stage_index} needs {required / GIBIBYTE:.1f} GiB {location}, and "
-                f"{available / GIBIBYTE:.1f} GiB is free. {MEMORY_REMEDY} The invitation stays "
-                f"valid for this state directory.{_describe_smaller_stage(layout)}"
+                f"{available / GIBIBYTE:.1f} GiB is free."
             )
+    return None

@@ -58,6 +58,7 @@ class Joiner:
         self.last_error: str | None = None
         self.replaced_session_count = 0
         """The consecutive sessions that another connection with this key has ended."""
+        self.oversized_stages: tuple[int, ...] = ()
         self.receipt = b""
         """The content of the latest `LedgerReceipt`."""
         self.on_receipt: Callable[[bytes], None] | None = None
@@ -153,6 +154,7 @@ class Joiner:
                 wait_seconds,
                 self._is_enrolled,
                 receipt=self.receipt,
+                oversized_stages=self.oversized_stages,
             )
             admission = await connection.call(request, Admission)
             if admission.eviction is not None:

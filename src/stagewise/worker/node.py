@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Mapping
 
 from stagewise import __version__
+from stagewise.config import ModelConfig
 from stagewise.exact import KERNEL_VERSION
 from stagewise.model.layout import create_layout
 from stagewise.protocol.worker import MAX_SHARE_SIZE, Admission, ShareLimit
@@ -43,6 +44,7 @@ async def run_worker(
     receipt: bytes = b"",
     on_receipt: Callable[[bytes], None] | None = None,
     engine_class: type[Engine] = Engine,
+    list_oversized_stages: Callable[[ModelConfig], tuple[int, ...]] | None = None,
 ) -> None:
     """Work until `drain` is set and the current attempt ends. `download_rate` is in bytes/s.
 
@@ -70,6 +72,11 @@ async def run_worker(
             if on_admission is not None:
                 on_admission(admission)
             _check_kernel_version(admission.kernel_version)
+            if list_oversized_stages is not None:  # Only once, before an engine takes memory.
+                indices = await host.run_blocking(list_oversized_stages, admission.model)
+                joiner.oversized_stages, list_oversized_stages = indices, None
+                if indices:
+                    continue  # The next `Join` declares them.
             settings = get_engine_settings(admission)
             if engine is not None and settings != engine_settings:
                 # Release the device's memory before the next engine allocates it.

@@ -1,0 +1,23 @@
+"""The ledger accepts a commit only if enough of its stage's voters took part."""
+
+import pytest
+from msgspec.structs import replace
+
+from stagewise.protocol.records import Voters
+from stagewise.storage.errors import RecordError
+from tests.storage.records import create_commit, create_first_records, create_state
+
+
+def apply_commit(state, **stage_fields):
+    commit = create_commit(state)
+    state.apply(replace(commit, stages=(replace(commit.stages[0], **stage_fields),)))
+
+
+def test_voters_apply_until_a_commit_names_others():
+    state = create_state(create_first_records(1, 4))
+    apply_commit(state, voters=Voters((0, 1), 2))
+    with pytest.raises(RecordError, match="1 voters took part, and a step needs 2"):
+        apply_commit(state, contributors=(2, 3), auditors=(0,))
+    apply_commit(state, contributors=(1, 2), auditors=(0,))
+    apply_commit(state, contributors=(2, 3), voters=Voters((0, 1, 2, 3), 2))
+    assert state.voters == {0: Voters((0, 1, 2, 3), 2)}
