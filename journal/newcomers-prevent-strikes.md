@@ -19,3 +19,5 @@ Steps could instead wait until the newcomers can vote (not built). But any worke
 **Cost.** The attacker's shares are repeated or dropped until the newcomers have the weights, or leave.
 
 **Test.** `test_p4_attacker_is_evicted_while_newcomers_lack_the_weights` is expected to fail. `test_p7_hostile_majority_of_the_voters_gives_no_strike` fails with either attempt.
+
+**Later.** [An earlier list of the members](voters.md) now votes in this case, and both tests pass.

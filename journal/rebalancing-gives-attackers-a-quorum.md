@@ -65,3 +65,5 @@ departures. An empty stage fills in several rounds.
 
 The test of a uniform draw failed on the new code with a count of exactly its bound, 70. Over 20,000 seeds the counts are within 2.4% of their mean.
 It now has 4,000 seeds and a bound of 10% in place of 400 and 30%.
+
+**Later.** A donor can now [go below its quorum](voters.md#a-shrunken-run) for a stage that workers can reach.

@@ -34,3 +34,5 @@ A third model limited the number of returns, in 300 runs of a similar attack.
 | Runs in which attackers exceeded a third of a stage | 72 | 72 | 90 | 209 |
 
 A limit of 1 does no measurable harm, and would pass the test. It was not kept: the first false claim uses it up, so it would fix only the test.
+
+**Later.** Such a worker is now a [guest without a vote](guests.md), and the test passes with its declaration.

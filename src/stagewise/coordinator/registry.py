@@ -6,6 +6,8 @@ import logging
 import random
 from collections.abc import Callable
 
+import msgspec
+
 from stagewise.config import RunConfig
 from stagewise.coordinator.enrolment import (
     bind_invitations,
@@ -81,7 +83,7 @@ class WorkerRegistry:
         """A strike can reach the ledger after the report from which `move` has its record."""
         stored = self._ledger.state.worker_records.get(move.worker_id, b"")
         record = stored if has_later_strike(stored, move.record) else move.record
-        return WorkerMove(move.worker_id, move.stage_index, record)
+        return msgspec.structs.replace(move, record=record)
 
     def _plan_moves(self, config: RunConfig) -> tuple[WorkerMove, ...]:
         state = self._ledger.state
