@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from stagewise.protocol.records import Voters
+from stagewise.protocol.records import InvitationBinding, Restore, Revocation, Voters
 from stagewise.storage.errors import RecordError
 from tests.storage.records import create_commit, create_first_records, create_state
 
@@ -21,3 +21,13 @@ def test_voters_apply_until_a_commit_names_others():
     apply_commit(state, contributors=(1, 2), auditors=(0,))
     apply_commit(state, contributors=(2, 3), voters=Voters((0, 1, 2, 3), 2))
     assert state.voters == {0: Voters((0, 1, 2, 3), 2)}
+
+
+@pytest.mark.parametrize("record", [Revocation(("first",)), Restore(0.0)])
+def test_commit_on_trust_is_refused_once_the_trust_has_ended(record):
+    worker_ids = {"first": 0, "second": 0}
+    state = create_state([*create_first_records(1, 4), InvitationBinding(worker_ids, worker_ids)])
+    apply_commit(state, voters=Voters((0,), 1, are_trusted=True))
+    state.apply(record)
+    with pytest.raises(RecordError, match="is not trusted"):
+        apply_commit(state)

@@ -17,12 +17,20 @@ from stagewise.transport.invitation import format_invitation
     help="Pin the workers to this stage. Default: the coordinator draws a stage for each.",
 )
 @click.option("--label", default="", help="A note that `stagewise invitations` shows.")
+@click.option(
+    "--trusted",
+    "is_trusted",
+    is_flag=True,
+    help="Let each worker confirm results alone while its stage lacks a quorum.",
+)
 @pass_run_directory
-def command(run_directory: RunDirectory, count: int, stage_index: int | None, label: str) -> None:
+def command(
+    run_directory: RunDirectory, count: int, stage_index: int | None, label: str, is_trusted: bool
+) -> None:
     """Print single-use invitations, one on each line. The run need not be running."""
     config = run_directory.read_config()
     if stage_index is not None and stage_index >= config.model.stage_count:
         message = f"{stage_index} is not below model.stage_count = {config.model.stage_count}."
         raise click.BadParameter(message, param_hint="--stage")
-    for invitation in issue_invitations(run_directory, count, stage_index, label):
+    for invitation in issue_invitations(run_directory, count, stage_index, label, is_trusted):
         click.echo(format_invitation(invitation))

@@ -59,12 +59,23 @@ class WorkerRegistry:
 
     async def enrol_workers(self, applications: list[Application]) -> None:
         state = self._ledger.state
+        # A restored run may lack the revocation of an earlier invitation.
+        trusted_ids = {
+            item.invitation_id
+            for item in applications
+            if item.trust_unix_time > state.restore_revision
+        }
+
+        def select_trusted(worker_ids: dict[str, int]) -> dict[str, int]:
+            return {key: item for key, item in worker_ids.items() if key in trusted_ids}
+
         if identities := create_identities(applications, state, self._generator):
+            trusted = select_trusted({item.invitation_id: item.worker_id for item in identities})
             # A revocation may overtake this record. The other applicants are polled again.
             with contextlib.suppress(RecordError):
-                await self._ledger.append(Enrolment(identities))
+                await self._ledger.append(Enrolment(identities, trusted))
         if worker_ids := bind_invitations(applications, state):
-            await self._ledger.append(InvitationBinding(worker_ids))
+            await self._ledger.append(InvitationBinding(worker_ids, select_trusted(worker_ids)))
         if names := self._rename_limiter.take_names(applications, state):
             await self._ledger.append(Renaming(names))
         if unpinned_ids := list_unpinned_workers(applications, state):

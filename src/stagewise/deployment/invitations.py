@@ -36,7 +36,7 @@ class InvitationStatus(msgspec.Struct):
     """One invitation. Only the run directory that created it knows the last three fields."""
 
     invitation_id: str
-    state: Literal["unused", "used", "revoked"] = "unused"
+    state: Literal["unused", "used", "trusted", "revoked"] = "unused"
     worker_id: int | None = None
     unix_time: float | None = None
     line_number: int | None = None
@@ -44,7 +44,11 @@ class InvitationStatus(msgspec.Struct):
 
 
 def issue_invitations(
-    run_directory: RunDirectory, count: int, stage_index: int | None, label: str
+    run_directory: RunDirectory,
+    count: int,
+    stage_index: int | None,
+    label: str,
+    is_trusted: bool = False,
 ) -> list[Invitation]:
     """Create invitations, and store their IDs before anyone can receive them."""
     credentials = run_directory.load_credentials(OPERATOR_NAME)
@@ -52,7 +56,11 @@ def issue_invitations(
     invitation_ids = [secrets.token_hex(12) for _ in range(count)]
     path = run_directory.invitations_directory / f"{invitation_ids[0]}.json"
     write_json(path, _Batch(time.time(), label, invitation_ids))
-    return [create_invitation(credentials, cluster, stage_index, item) for item in invitation_ids]
+    trust_time = int(time.time()) if is_trusted else 0
+    return [
+        create_invitation(credentials, cluster, stage_index, item, trust_time)
+        for item in invitation_ids
+    ]
 
 
 def list_invitations(run_directory: RunDirectory, ledger: LedgerState) -> list[InvitationStatus]:
@@ -68,6 +76,8 @@ def list_invitations(run_directory: RunDirectory, ledger: LedgerState) -> list[I
         status = statuses.setdefault(invitation_id, InvitationStatus(invitation_id))
         status.worker_id = worker_ids.get(invitation_id)
         status.state = "revoked" if status.worker_id is None else "used"
+        if invitation_id in ledger.trusted_invitations and status.worker_id not in ledger.evictions:
+            status.state = "trusted"
     return list(statuses.values())
 
 

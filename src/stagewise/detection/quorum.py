@@ -21,11 +21,13 @@ class Quorum(NamedTuple):
 
     member_count: int
     size: int
-    """Outvotes a worker."""
+    """Outvotes a worker. With `trusted_ids`, it is the number of voters that would replace them."""
     required_count: int
     """Confirms a step."""
     voter_ids: frozenset[int] | None = None
     """None stands for all workers. The others can contribute, but their digests do not count."""
+    trusted_ids: frozenset[int] = frozenset()
+    """Empty unless too few voters are live. One of these then confirms each result."""
 
     def is_voter(self, worker_id: int) -> bool:
         return self.voter_ids is None or worker_id in self.voter_ids

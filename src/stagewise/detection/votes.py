@@ -41,6 +41,14 @@ class Vote(NamedTuple):
     violator_ids: Container[int] = ()
     is_violation: bool = False
     """Whether the statistics reject the claimed result."""
+    has_own_repetition: bool = False
+    """Whether the claimant has computed the result a second time."""
+
+    @property
+    def _is_repeated_on_trust(self) -> bool:
+        """Whether the result was computed twice, at least once by a trusted worker."""
+        is_repeated = len(self.digests) > 1 or self.has_own_repetition
+        return is_repeated and not self.quorum.trusted_ids.isdisjoint(self.digests)
 
     @property
     def is_disputed(self) -> bool:
@@ -48,6 +56,8 @@ class Vote(NamedTuple):
 
     def count_missing_digests(self) -> int:
         """Return the fewest further workers, none of them a violator, that can end the vote."""
+        if self.quorum.trusted_ids:
+            return 0 if self.is_disputed or self._is_repeated_on_trust else 1
         if not self.is_disputed:
             auditor_ids = self.digests.keys() - {self.claimant_id}
             return self.auditor_count - sum(key not in self.violator_ids for key in auditor_ids)
@@ -56,6 +66,9 @@ class Vote(NamedTuple):
 
     def decide_claim(self) -> Decision:
         quorum, digests = self.quorum, self.digests
+        if quorum.trusted_ids:
+            is_contested = self.is_disputed or self.is_violation
+            return Decision(self._is_repeated_on_trust and not is_contested)
         if not self.is_disputed:
             has_quorum = quorum.count_voters(digests) >= quorum.required_count
             return Decision(has_quorum or self.count_missing_digests() <= 0)

@@ -116,6 +116,8 @@ class Voters(msgspec.Struct, frozen=True):
 
     worker_ids: tuple[int, ...]
     required_count: int
+    are_trusted: bool = False
+    """The stage had no quorum, and `worker_ids` confirmed the step on the operator's trust."""
 
 
 class StageCommit(msgspec.Struct, frozen=True):
@@ -189,6 +191,8 @@ class Enrolment(Record, frozen=True):
     """Workers traded their invitations for identities."""
 
     workers: tuple[WorkerIdentity, ...]
+    trusted_invitations: dict[str, int] = {}
+    """The IDs of the trusted ones among `workers`, by invitation ID."""
 
 
 class Rebalance(Record, frozen=True):
@@ -202,6 +206,8 @@ class InvitationBinding(Record, frozen=True):
 
     worker_ids: dict[str, int]
     """By invitation ID."""
+    trusted_invitations: dict[str, int] = {}
+    """The part of `worker_ids` that makes its workers trusted."""
 
 
 class Renaming(Record, frozen=True):
@@ -218,7 +224,7 @@ class Unpinning(Record, frozen=True):
 
 
 class Revocation(Record, frozen=True):
-    """The operator withdrew invitations. It has no effect on one that is already used."""
+    """The operator withdrew invitations. Of one that is already used, only the trust ends."""
 
     invitation_ids: tuple[str, ...]
     public_keys: tuple[bytes, ...] = ()

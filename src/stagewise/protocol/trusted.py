@@ -197,6 +197,8 @@ class Application(msgspec.Struct, frozen=True):
     invitation_id: str
     stage_index: int | None
     name: str
+    trust_unix_time: int = 0
+    """As in `Ticket`."""
 
 
 class WorkerReport(msgspec.Struct, frozen=True, array_like=True):

@@ -102,6 +102,8 @@ class LedgerContents(msgspec.Struct):
     revoked_keys: set[bytes] = set()
     bound_invitations: dict[str, int] = {}
     """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
+    trusted_invitations: dict[str, int] = {}
+    """The IDs of the trusted workers, by the ID of the invitation that made them so."""
     eligible_worker_ids: list[set[int]] = []
     """By stage index, the workers that are enrolled and not evicted."""
     guest_assignments: dict[int, int] = {}

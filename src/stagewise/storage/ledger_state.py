@@ -94,6 +94,7 @@ class LedgerState(LedgerContents):
                     self._apply_retention()
             case Enrolment():
                 self._apply_enrolment(record)
+                self.trusted_invitations.update(record.trusted_invitations)
             case Rebalance():
                 for move in record.moves:
                     self._move_worker(move)
@@ -116,6 +117,7 @@ class LedgerState(LedgerContents):
                 self.is_paused = record.is_paused
             case InvitationBinding():
                 self.bound_invitations.update(record.worker_ids)
+                self.trusted_invitations.update(record.trusted_invitations)
                 self.used_invitation_ids.update(record.worker_ids)
             case Renaming():
                 self.changed_names.update(record.names)
@@ -124,12 +126,14 @@ class LedgerState(LedgerContents):
                     worker = self.workers[worker_id]
                     self._store_worker(msgspec.structs.replace(worker, is_pinned=False))
             case Revocation():
+                self._revoke_trust(record.invitation_ids)
                 self.revoked_keys.update(record.public_keys)
                 self.revoked_invitation_ids |= {*record.invitation_ids} - self.used_invitation_ids
                 self.used_invitation_ids.update(record.invitation_ids)
             case Rollback():
                 self._apply_rollback(record.step_count)
             case Restore():
+                self.trusted_invitations = {}  # The backup lacks later revocations and strikes.
                 self.is_restored, self.checkpoints, self.routes = True, {}, {}
                 self.initial_stages = [] if self.committed_step_count else self.initial_stages
                 self.needs_unused_epoch, self.copy_id = True, record.copy_id
@@ -208,6 +212,13 @@ class LedgerState(LedgerContents):
             self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
             self.committed_step_counts[worker.worker_id] = 0
             _add_counts(self.enrolment_counts, [worker.stage_index], [1])
+
+    def _revoke_trust(self, invitation_ids: Iterable[str]) -> None:
+        trusted = self.trusted_invitations
+        worker_ids = set(map(trusted.get, invitation_ids))
+        self.trusted_invitations = {
+            key: worker_id for key, worker_id in trusted.items() if worker_id not in worker_ids
+        }
 
     def _move_worker(self, move: WorkerMove) -> None:
         previous = self.workers[move.worker_id]

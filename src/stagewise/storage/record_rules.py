@@ -240,6 +240,8 @@ def _validate_participants(state: LedgerContents, stage_index: int, stage: Stage
 def _validate_voters(state: LedgerContents, stage_index: int, stage: StageCommit) -> None:
     if (voters := stage.voters or state.voters.get(stage_index)) is None:
         return
+    if voters.are_trusted and not {*voters.worker_ids} <= {*state.trusted_invitations.values()}:
+        raise RecordError(f"one of the voters {voters.worker_ids} is not trusted")
     participant_ids = {*stage.contributors, *stage.auditors}.difference(state.guest_assignments)
     if (count := len(participant_ids.intersection(voters.worker_ids))) < voters.required_count:
         raise RecordError(f"{count} voters took part, and a step needs {voters.required_count}")

@@ -35,6 +35,8 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True):
     invitation_id: str
     stage_index: int | None
     """None lets the coordinator draw the stage."""
+    trust_unix_time: int = 0
+    """When the operator vouched for the worker, or 0. The trust outlasts no later restore."""
 
 
 class Invitation(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -52,9 +54,11 @@ def create_invitation(
     cluster: ClusterConfig,
     stage_index: int | None = None,
     invitation_id: str | None = None,
+    trust_unix_time: int = 0,
 ) -> Invitation:
     """Create an invitation. `invitation_id` is random by default."""
-    body = msgspec.msgpack.encode(Ticket(invitation_id or secrets.token_hex(12), stage_index))
+    ticket = Ticket(invitation_id or secrets.token_hex(12), stage_index, trust_unix_time)
+    body = msgspec.msgpack.encode(ticket)
     return Invitation(
         run_id=credentials.run_id,
         authority_certificate=credentials.authority_certificate,

@@ -221,7 +221,11 @@ class Admissions:
         """Return once the ledger has the invitation as used by any key, or this key as evicted."""
         name = _get_printable_name(request)
         application = Application(
-            request.public_key, ticket.invitation_id, ticket.stage_index, name
+            request.public_key,
+            ticket.invitation_id,
+            ticket.stage_index,
+            name,
+            ticket.trust_unix_time,
         )
         try:
             while _is_pending(application, self._mirror.state):

@@ -23,6 +23,7 @@ class StageMembers:
         self._config = config
         self._members: list[Member] = []
         self._assigned_ids = frozenset[int]()
+        self.trusted_ids = frozenset[int]()
         self._commit_count = 0
 
     @property
@@ -34,6 +35,7 @@ class StageMembers:
         stage_index = self._stage_index
         self._commit_count = ledger.committed_step_count + ledger.discarded_step_count
         self._assigned_ids = frozenset(ledger.list_assigned_workers(stage_index))
+        self.trusted_ids = self._assigned_ids.intersection(ledger.trusted_invitations.values())
         if stored is None:
             initial_ids = ledger.list_initial_members(stage_index)
             stored = create_initial_members(initial_ids, self._commit_count)
@@ -44,14 +46,24 @@ class StageMembers:
         self._members = remove_members(stored, evicted_ids)
 
     def select_quorum(
-        self, connected_ids: Set[int], live_ids: Set[int], prompt_ids: Set[int]
+        self,
+        connected_ids: Set[int],
+        live_ids: Set[int],
+        prompt_ids: Set[int],
+        suspended_ids: Set[int] = frozenset(),
     ) -> Quorum:
         """Return the quorum of the next attempt. `live_ids` are those that can take a task."""
         assigned_ids, members = self._assigned_ids, self._record_attendance(live_ids, prompt_ids)
         counts = count_members(members), len(connected_ids & assigned_ids)
         full = compute_quorum(*counts, self._config)._replace(voter_ids=assigned_ids)
         moved_ids = {member.worker_id for member in members} - assigned_ids
-        return select_quorum(full, members, moved_ids, live_ids & assigned_ids, self._config)
+        quorum = select_quorum(full, members, moved_ids, live_ids & assigned_ids, self._config)
+        trusted_ids = (self.trusted_ids & live_ids) - suspended_ids
+        if trusted_ids and quorum.count_voters(live_ids) < quorum.required_count:
+            return quorum._replace(
+                size=quorum.required_count, required_count=1, trusted_ids=trusted_ids
+            )
+        return quorum
 
     def list_next_members(self, live_ids: Set[int], prompt_ids: Set[int]) -> list[Member]:
         """Return the members to store with the next commit."""

@@ -101,6 +101,8 @@ class Stage:
         update = await run_blocking(apply_gradient, *arguments, len(admitted))
         if divergence := await run_blocking(find_divergence, self.state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
+        if any(map(self._detector.count_strikes, attempt.reduction.auditors.quorum.trusted_ids)):
+            raise RequestError("stalled", "a strike has suspended a trusted worker of this attempt")
         self._update_members(attempt)
         uploads = (check.upload for check in attempt.reduction.uploads.list_accepted())
         worker_ids = {key for upload in uploads for key in upload.list_supporter_ids()}
@@ -175,11 +177,12 @@ class Stage:
         else:
             enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
             cause = workers.find_stall_cause(enrolled_count, self._compute_start_count(ledger))
+        quorum = workers.pool.quorum
         return StageReport(
             cause,
             workers.report_workers(),
             is_loaded=True,
-            required_worker_count=workers.pool.quorum.required_count,
+            required_worker_count=quorum.size if quorum.trusted_ids else quorum.required_count,
         )
 
     def _compute_start_count(self, ledger: LedgerState) -> int:
@@ -204,6 +207,8 @@ class Stage:
         quorum, stage_index = attempt.reduction.auditors.quorum, self._layout.stage_index
         worker_ids = filter(quorum.is_voter, sorted(ledger.list_assigned_workers(stage_index)))
         voters = Voters(tuple(worker_ids), quorum.required_count)
+        if quorum.trusted_ids:
+            voters = Voters(tuple(sorted(quorum.trusted_ids)), 1, are_trusted=True)
         return None if voters == ledger.voters.get(stage_index) else voters
 
     def _update_members(self, attempt: OpenAttempt) -> None:

@@ -120,7 +120,8 @@ class _Audit:
             count, len(self._open[claim]), self._collect_voter_ids(claim), is_last_resort
         )
         has_repeated = claim.worker_id in (*claim.reviews, *self._asked_ids[claim])
-        if links or has_repeated or not (is_last_resort and vote.is_disputed):
+        can_repeat = vote.is_disputed or claim.worker_id in vote.quorum.trusted_ids
+        if links or has_repeated or not (is_last_resort and can_repeat):
             return links
         return list(filter(None, [self._auditors.find_link(claim.worker_id)]))
 
@@ -142,8 +143,9 @@ class _Audit:
         return sum(claim in request.pending_claims for request in self._requests)
 
     def _collect_voter_ids(self, claim: Claim) -> set[int]:
-        """Return the workers that have sent a digest of the result, or were asked for one."""
-        return {claim.worker_id, *claim.reviews, *self._asked_ids[claim]}
+        """Return the workers that have sent a digest, were asked for one, or may not send one."""
+        ineligible_ids = self._auditors.list_ineligible_ids(claim)
+        return {claim.worker_id, *claim.reviews, *self._asked_ids[claim], *ineligible_ids}
 
     def _close_claim(self, claim: Claim) -> str:
         """Remove `claim` from the open ones, and return the name of its result."""

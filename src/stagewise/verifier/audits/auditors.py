@@ -80,7 +80,15 @@ class Auditors:
         if auditor_count and claim.worker_id != NO_CLAIMANT_ID:
             auditor_count += not self.quorum.is_voter(claim.worker_id)
         context = self.quorum, self._pool.violators, claim.is_violation
-        return Vote(claim.worker_id, digests, auditor_count, *context)
+        return Vote(
+            claim.worker_id, digests, auditor_count, *context, claim.worker_id in claim.reviews
+        )
+
+    def list_ineligible_ids(self, claim: Claim) -> set[int]:
+        """Without a quorum, only a trusted worker reviews the claim of an untrusted one."""
+        trusted_ids = self.quorum.trusted_ids
+        needs_trust = trusted_ids and claim.worker_id not in trusted_ids
+        return self._pool.links.keys() - trusted_ids if needs_trust else set()
 
     def draw_auditors(
         self, count: int, microbatch_count: int, asked_ids: Container[int], is_last_resort: bool
@@ -118,6 +126,11 @@ class Auditors:
             self.problem = (
                 f"workers disagree on the {name} of worker {claim.worker_id}, and no quorum "
                 f"decides it. {REPAIR_ADVICE}"
+            )
+        elif self.quorum.trusted_ids:
+            self.problem = (
+                f"the {name} of worker {claim.worker_id} is a violation or has no trusted "
+                f"repetition, and no quorum decides it. {REPAIR_ADVICE}"
             )
         else:
             self.problem = self.quorum.describe_shortage(vote.digests, "answered")

@@ -109,6 +109,7 @@ class WorkerPool:
             self.links.keys(),
             {link.worker_id for link in live if not link.is_overdue},
             {link.worker_id for link in prompt},
+            set(filter(self.detector.count_strikes, self.members.trusted_ids)),
         )
         self.capacity.depth = len(self._attempts) + 1
         self.selection = self.selector.select_contributors(live, prompt, self.capacity.depth)
