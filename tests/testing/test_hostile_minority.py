@@ -112,13 +112,15 @@ def test_forgery_is_not_committed_if_the_draw_selects_only_colluders(
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="four auditors are no quorum")
 def test_forgery_is_not_committed_if_its_four_auditors_collude(monkeypatch):
-    with create_harness(*TWO_STAGES, "local.workers_per_stage=21") as harness:
-        harness.run_steps(3)
-        forgery = "upload_poisoning,size=0.005,reviewer=confirm,stage=0,count=7"
-        harness.add_attacks([forgery])
-        prefer_hostile_auditors(monkeypatch, harness)
-        harness.run_steps(6)
-    assert not any(record.corrupted_upload_count for record in harness.get_worker_records())
+    """With some seeds, the forgers are refuted before any forgery is committed."""
+    for seed in range(3):
+        overrides = "local.workers_per_stage=21", f"training.seed={seed}"
+        with create_harness(*TWO_STAGES, *overrides) as harness, monkeypatch.context() as context:
+            harness.run_steps(3)
+            harness.add_attacks(["upload_poisoning,size=0.005,reviewer=confirm,stage=0,count=7"])
+            prefer_hostile_auditors(context, harness)
+            harness.run_steps(6)
+        assert not any(record.corrupted_upload_count for record in harness.get_worker_records())
 
 
 def test_p6_stage_of_only_attackers_commits_no_wrong_loss():
