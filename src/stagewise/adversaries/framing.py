@@ -1,17 +1,18 @@
 """Adversaries whose hand-offs are meant to make honest workers of another stage look wrong."""
 
 import dataclasses
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 import numpy as np
+import torch
 from torch import Tensor
 from torch.nn.functional import normalize
 
 from stagewise.adversaries.base import Adversary, AttackContext, ReviewerMode
 from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec
 
-MAX_RELATIVE_DISTANCE = 0.02
-"""Between the activations of two equal tokens, after quantization."""
+MAX_RELATIVE_DISTANCE = 0.1
+"""Between the activations of two equal tokens, after quantization to 6 bits."""
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -35,8 +36,7 @@ class FramingGradients(Adversary):
 
     def corrupt_input_gradient(self, gradient: Tensor, context: AttackContext) -> Tensor:
         assert context.stage_input is not None
-        first, second = context.stage_input[:, 0], context.stage_input[:, 1]
-        rows = (first - second).norm(dim=1) < MAX_RELATIVE_DISTANCE * first.norm(dim=1)
+        rows = _are_tokens_equal(context.stage_input[:, 0], context.stage_input[:, 1])
         numbers, number = self._attempt_numbers, context.attempt_number
         is_due = not numbers or number >= numbers[-1] + self.period
         if rows.any() and is_due and len(numbers) < self.max_count:
@@ -89,23 +89,25 @@ class CancellingGradients(Adversary):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        self._first_tokens: dict[int, Counter[bytes]] = defaultdict(Counter)
+        self._first_tokens: dict[int, list[Tensor]] = defaultdict(list)
         self._errors: dict[int, list[float]] = defaultdict(lambda: [self.size, -self.size])
 
     def corrupt_stage_input(self, inputs: Tensor, context: AttackContext) -> Tensor:
-        self._first_tokens[context.attempt_number].update(_encode_first_tokens(inputs))
+        self._first_tokens[context.attempt_number].append(inputs[:, 0].clone())
         return inputs
 
     def corrupt_input_gradient(self, gradient: Tensor, context: AttackContext) -> Tensor:
         assert context.stage_input is not None
         errors = self._errors[context.attempt_number]
-        [(repeated, count)] = self._first_tokens[context.attempt_number].most_common(1)
-        for row, token in enumerate(_encode_first_tokens(context.stage_input)):
-            if token == repeated and count > 1 and errors:
+        tokens = torch.cat(
+            self._first_tokens[context.attempt_number] or [context.stage_input[:, 0]]
+        )
+        count, index = _are_tokens_equal(tokens[:, None], tokens).sum(1).max(0)
+        for row in _are_tokens_equal(context.stage_input[:, 0], tokens[index]).nonzero()[:, 0]:
+            if count > 1 and errors:
                 gradient[row, 0, 0] = errors.pop()
         return gradient
 
 
-def _encode_first_tokens(inputs: Tensor) -> list[bytes]:
-    """The hand-offs of equal tokens differ by their dither, but have the same largest value."""
-    return [token.abs().argmax().numpy().tobytes() for token in inputs[:, 0]]
+def _are_tokens_equal(first: Tensor, second: Tensor) -> Tensor:
+    return (first - second).norm(dim=-1) < MAX_RELATIVE_DISTANCE * first.norm(dim=-1)
