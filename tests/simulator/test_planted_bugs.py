@@ -1,6 +1,7 @@
 """Each test plants one bug, and requires that an ordinary seed reports the matching violation."""
 
 import asyncio
+import copy
 import random
 import re
 from unittest import mock
@@ -98,10 +99,10 @@ def forget_evictions(monkeypatch):
 def keep_uploads_of_dropped_microbatches(monkeypatch):
     compute_sums, apply_verdict, first_uploads = Reduction._compute_sums, Uploads._apply_verdict, {}
 
-    def apply_and_remember(uploads, entry, verdict, check):
+    def apply_and_remember(uploads, entry, verdict):
         if verdict is Verdict.ACCEPT:
-            first_uploads.setdefault((uploads, check.link), check.upload)
-        return apply_verdict(uploads, entry, verdict, check)
+            first_uploads.setdefault((uploads, entry.check.link), copy.copy(entry.check.upload))
+        return apply_verdict(uploads, entry, verdict)
 
     def sum_first_uploads(reduction):
         for check in reduction.uploads.list_accepted():

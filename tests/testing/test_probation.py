@@ -75,10 +75,14 @@ class ZerosAndRepeatedTaskErrors(AdmittedZeros):
 class DelayedZeros(SingleTarget):
     """Sends zeros, and in a probe only after several attempts."""
 
+    def __init__(self, tensor="activation", seconds=2.0):
+        super().__init__(tensor)
+        self.seconds = seconds
+
     def transform_tensor(self, tensor, context):
         if context.attempt_number in probe_attempt_numbers:
             probe_attempt_numbers.remove(context.attempt_number)
-            context.sleep(2.0)
+            context.sleep(self.seconds)
         return tensor.zero_()
 
 
@@ -167,6 +171,12 @@ def test_p4_admitted_uploads_with_eight_steps_in_flight_evict_in_time(monkeypatc
 
 def test_p4_worker_that_delays_its_probes_is_evicted_in_time(monkeypatch):
     result = run_probe_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=24)
+    assert_evicted_without_damage(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step waits that long")
+def test_p4_attacker_that_delays_its_probes_is_evicted_in_time(monkeypatch):
+    result = run_probe_aware_attack(monkeypatch, "DelayedZeros,seconds=9.0", attempt_limit=24)
     assert_evicted_without_damage(result)
 
 

@@ -133,3 +133,15 @@ def test_slow_worker_and_worker_in_backoff_get_admitted_work_in_each_period():
         pool.detector.apply_event(1, Outcome.PASS)
         pool.end_attempt(pool.begin_attempt())
     assert admitted_counts == [4, 4, 1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each pause lengthens the backoff")
+def test_p5_worker_with_frequent_short_pauses_keeps_its_work():
+    """It pauses for less than the task timeout, once in 60 attempts with admitted work."""
+    pool, selected_count = create_pool(), 0
+    for pool.detector.attempt_number in range(2000):
+        pool.detector.apply_event(0, Outcome.PASS)
+        pool.select_workers("replica")
+        if 0 in pool.selection.links and (selected_count := selected_count + 1) % 60 == 0:
+            run_in_virtual_time(measure_wait(pool, HAND_OFF, reply_seconds=1.5))
+    assert selected_count >= 1600

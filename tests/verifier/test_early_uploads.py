@@ -63,3 +63,21 @@ def test_early_upload_is_used_only_for_exactly_its_share():
 
     asyncio.run(run_attempt())
     assert requested == [[0, 1, 2], [0, 1]]
+
+
+def test_early_upload_omits_the_work_that_a_redo_covers():
+    (shares, share), requested = create_shares(), []
+
+    async def request_upload(work_items, codec):
+        requested.append([work.microbatch for work in work_items])
+        await asyncio.Event().wait()
+
+    async def run_attempt():
+        shares.tasks.request_upload = request_upload
+        uploads = Uploads(shares, mock.Mock(), mock.Mock())
+        for work_items in (share[:1], share, share):
+            uploads.start_upload(work_items)
+            await asyncio.sleep(0)
+
+    asyncio.run(run_attempt())
+    assert requested == [[0], [1, 2]]
