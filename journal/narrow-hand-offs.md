@@ -86,7 +86,8 @@ But `small_stages.py --set verification.audit_fraction=0 --start-steps 0` is wor
 | 3 of 3, middle stage: wrong results committed with constant; stale uploads | 0; 4 | 12; 10 |
 
 The likely cause is that the first steps' updates are no larger than the dither, which widens the checksum's error until a violation is only an outlier.
-The mean flag rates above hid that. Untried: `int7` in this test, and `int8` for the first steps only.
+The mean flag rates above hid that. With full audits, release 0.5.0 committed 4 constant uploads at the middle stage too, so `int6` may be no worse than that release.
+Untried: `int7` in this test, and `int8` for the first steps only.
 
 ## The lossless coder
 

@@ -131,7 +131,7 @@ def test_durable_eviction_deletes_the_record():
     assert detector.is_evicted(3) and not detector.state.records
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two device faults send the same")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the third strike evicts")
 def test_p4_attacker_that_stops_after_two_strikes_is_evicted():
     assert get_state(add_strikes_and_passes([0, 10]), 20) is State.EVICTED
 

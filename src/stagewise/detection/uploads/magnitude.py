@@ -1,7 +1,6 @@
 """Checks of an upload's block scales. Unlike the checksum, they cover every parameter."""
 
 import math
-import statistics
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,7 +12,9 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.parts import Buffer
 
 MAX_MAGNITUDE_RATIO = 3.0
-"""To the median of the attempt's uploads. A larger one is an outlier."""
+"""To the magnitude of an honest upload of the attempt. A larger one is an outlier."""
+SHARE_SIZE_EXPONENT = 0.75
+"""The norm of a sum grows with an exponent of 0.5 for independent gradients, and 1 for equal."""
 
 
 def measure_upload(
@@ -21,7 +22,8 @@ def measure_upload(
 ) -> tuple[float, Flag | None]:
     """Return the RMS for one microbatch, and a flag if no gradient of `inputs` has `payload`."""
     block_rms = codec.measure_blocks(payload)
-    magnitude = math.sqrt(np.square(block_rms, dtype=np.float64).mean() / len(inputs))
+    magnitude = math.sqrt(np.square(block_rms, dtype=np.float64).mean())
+    magnitude /= len(inputs) ** SHARE_SIZE_EXPONENT
     if not math.isfinite(magnitude):
         return magnitude, Flag(True, "it is not finite")
     if layout.is_first and not layout.model.hidden_size % codec.block_size:
@@ -33,8 +35,8 @@ def measure_upload(
     return magnitude, None
 
 
-def flag_large_uploads(magnitudes: Sequence[float]) -> list[Flag | None]:
-    """`magnitudes` are those of `measure_upload` for one attempt."""
-    limit = MAX_MAGNITUDE_RATIO * statistics.median_low(magnitudes or [0.0])
+def flag_large_uploads(magnitudes: Sequence[float], quorum_size: int) -> list[Flag | None]:
+    """The `quorum_size` largest of an attempt's `magnitudes` include an honest one."""
+    limit = MAX_MAGNITUDE_RATIO * min(sorted(magnitudes)[-quorum_size:], default=0.0)
     flag = Flag(False, f"it is over {MAX_MAGNITUDE_RATIO:g} times as large as its peers'", True)
     return [flag if magnitude > limit else None for magnitude in magnitudes]

@@ -120,7 +120,9 @@ class Reduction:
 
     def _flag_large_uploads(self) -> None:
         uploads = [check.upload for check in self.uploads.list_accepted()]
-        flags = flag_large_uploads([upload.magnitude for upload in uploads])
+        flags = flag_large_uploads(
+            [upload.magnitude for upload in uploads], self.auditors.quorum.size
+        )
         for upload, flag in zip(uploads, flags, strict=True):
             upload.flag = flag or upload.flag
 

@@ -225,9 +225,9 @@ class Probes:
 
 
 def _copy_reviews(claim: Claim, tested_id: int) -> dict[int, Review]:
-    """Omit a wrong review of the tested worker: it has had its strike, and refutes nothing."""
-    peer_digests = {item.digest for key, item in claim.reviews.items() if key != tested_id}
-    return {key: item for key, item in claim.reviews.items() if item.digest in peer_digests}
+    """A disputed review of the tested worker may be its earlier fault, and refutes nothing."""
+    is_unanimous = len({item.digest for item in claim.reviews.values()}) == 1 < len(claim.reviews)
+    return {key: item for key, item in claim.reviews.items() if is_unanimous or key != tested_id}
 
 
 async def _audit_work(
