@@ -26,14 +26,7 @@ def find_worker(harness, engine):
     return next(item for item in harness.cluster.workers if item.attacker is engine._attacker)
 
 
-EQUAL_WRONG_AUDITS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its earlier review refutes its right result"
-)
-
-
-@pytest.mark.parametrize(
-    "wrong_count", [1, pytest.param(2, marks=EQUAL_WRONG_AUDITS, id="equal_wrong_audits")]
-)
+@pytest.mark.parametrize("wrong_count", [1, 2])
 def test_p9_one_wrong_audit_of_a_probe_gives_one_strike(monkeypatch, pools, wrong_count):  # noqa: F811
     """`wrong_count` auditors call a result not finite. One is then offline for several steps."""
     draw_operands, execute_batch = probes.draw_operands, AttackingEngine.execute_batch

@@ -1,6 +1,5 @@
 """Huge or non-finite uploads that the checksum does not examine."""
 
-import pytest
 import torch
 
 from stagewise.transport.link import LinkProfile
@@ -31,7 +30,6 @@ def test_p4_huge_gradients_of_the_gains_evict_without_routine_audits():
     assert_evicted_without_damage(run_attacks([HUGE_GAINS], *NO_ROUTINE_AUDITS, start_step=3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median magnitude is theirs")
 def test_p4_huge_gradients_evict_although_a_hostile_third_sends_most_uploads():
     overrides = ("local.workers_per_stage=9", "scenario.attacker_links=fastest")
     with create_harness(*NO_ROUTINE_AUDITS, *overrides) as harness:
