@@ -1,15 +1,16 @@
-"""Measure one end-stage verifier of the `7b` preset under the whole load of its stage.
+"""Measure one verifier of the `7b` preset under the whole load of its stage.
 
     python -m benchmarks.real_size [--stage first] [--step-seconds 0] [--set KEY=VALUE]
 
 A production coordinator and verifier run over TLS on loopback, with the verifier alone on its
-cores. Its 30 workers replay tensors of the real sizes, so it computes every check and audit, and
-ignores the verdicts. A replayed neighbour sends the hand-offs, receives the second copy, and
+`--cores` if there are more. Its 30 workers replay results of the real sizes. All of them upload and
+receive the deltas, and four audit each share. The verifier computes every statistical check, and
+ignores its verdict. Replayed neighbours send the hand-offs and receive the second copy, and one
 stores its own updates and snapshots on the verifier. Links are unlimited, and each attempt's flow
-lasts as long as is needed for one step every `--step-seconds`.
+lasts as long as is needed for one step every `--step-seconds`. There is no validation.
 
-Needs about 40 GB of memory and 70 GB of disk. Prints JSON lines: each step, the median and the
-maximum seconds of each part of a step, and a summary.
+Needs about 40 GB of memory and 70 GB of disk. Prints JSON lines: each step, the seconds in a step
+and the longest call of each part, and a summary.
 """
 
 import argparse
@@ -25,35 +26,42 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.real_size.timers import summarize_durations
+from benchmarks.real_size.timers import read_traffic, summarize_durations
 from stagewise.config import MAX_STEPS_IN_FLIGHT
 from stagewise.deployment.control import start_run
 from stagewise.deployment.requirements import estimate_requirements
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.storage.files import read_state
+from stagewise.storage.ledger_state import LedgerState
 
-WARM_UP_STEP_COUNT = 4
+STAGES = {"first": (0, 2), "middle": (1, 3), "last": (1, 2)}
+"""The index of the measured stage, and `model.stage_count`."""
+COUNTER_NAMES = ("cpu_seconds", "event_loop_seconds", "sent_mb", "received_mb", "audited_count")
 SETTINGS = (
-    *("model.stage_count=2", "model.layer_count=4", "scheduling.min_workers_per_stage=30"),
+    *("scheduling.min_workers_per_stage=30", "scheduling.participation=1"),
     *("compression.weight_gradient=int1", "storage.snapshot_interval_steps=10"),
     *("storage.checkpoint_count=0", "training.overlap_ramp_steps=0", "monitoring.dashboard=false"),
+    "training.validation_sample_count=0",
 )
 
 
 def start_nodes(stack: contextlib.ExitStack, directory: Path, options: argparse.Namespace) -> dict:
-    coordinator, *verifiers = reserve_addresses([], 3, stack)
+    stage_index, stage_count = STAGES[options.stage]
+    coordinator, *verifiers = reserve_addresses([], 1 + stage_count, stack)
     # The last measured steps must overlap later ones.
     step_count = options.steps + MAX_STEPS_IN_FLIGHT
-    settings = (*SETTINGS, f"training.step_count={step_count}", *options.set)
+    shape = f"model.stage_count={stage_count}", f"model.layer_count={2 * stage_count}"
+    settings = (*SETTINGS, *shape, f"training.step_count={step_count}", *options.set)
     command = [sys.executable, "-m", "stagewise", "init", directory, "--preset=7b"]
     command += [f"--coordinator={coordinator}", f"--verifier={','.join(verifiers)}"]
     subprocess.run(
         [*command, *(f"--set={item}" for item in settings)], check=True, stdout=subprocess.DEVNULL
     )
     cores, processes = sorted(os.sched_getaffinity(0)), {}
-    for role in ("coordinator", "verifier", "neighbour", "workers-0", "workers-1", "workers-2"):
-        arguments = (role, directory, int(options.stage == "last"), options.step_seconds)
+    neighbours = [f"neighbour-{index}" for index in range(stage_count) if index != stage_index]
+    for role in ("coordinator", "verifier", *neighbours, "workers-0", "workers-1", "workers-2"):
+        arguments = (role, directory, stage_index, options.step_seconds)
         own_cores = cores[: options.cores] if role == "verifier" else cores[options.cores :]
         command = ["taskset", "-c", ",".join(map(str, own_cores or cores)), sys.executable]
         command += ["-m", "benchmarks.real_size.nodes", *map(str, arguments)]
@@ -77,31 +85,44 @@ def read_peak_memory(process_id: int) -> int:
     return 1024 * int(status.partition("VmHWM:")[2].split()[0])
 
 
-def observe_steps(directory: Path, processes: dict, step_count: int) -> list[dict]:
-    """Return the measurements of every step. `directory` is the verifier's."""
-    verifier = psutil.Process(processes["verifier"].pid)
+def read_counters(directory: Path, verifier: psutil.Process, state: LedgerState) -> dict:
+    sent_bytes, received_bytes = read_traffic(directory)
+    thread_seconds = {key: sum(times) for key, *times in verifier.threads()}
+    return {
+        "cpu_seconds": sum(verifier.cpu_times()[:2]),
+        "event_loop_seconds": thread_seconds[verifier.pid],
+        "sent_mb": sent_bytes / 1e6,
+        "received_mb": received_bytes / 1e6,
+        "audited_count": sum(state.audited_microbatch_counts.values()),
+    }
+
+
+def observe_steps(
+    run_directory: RunDirectory, processes: dict, stage_index: int, step_count: int
+) -> list[dict]:
+    """Return the measurements of every step."""
+    name, verifier = f"verifier-{stage_index}", psutil.Process(processes["verifier"].pid)
+    directory = run_directory.get_bundle(name).get_node_directory(name)
     steps, peak_disk_bytes, has_snapshot = [], 0, False
-    last_time, last_cpu_seconds, last_loop_seconds = time.time(), 0.0, 0.0
+    last_time, last_counters = time.time(), dict.fromkeys(COUNTER_NAMES, 0)
     while len(steps) < step_count:
         time.sleep(0.1)
         if exited := [role for role, process in processes.items() if process.poll() is not None]:
             sys.exit(f"{exited} exited")
         peak_disk_bytes = max(peak_disk_bytes, measure_disk_bytes(directory))
-        has_snapshot |= any(directory.parents[3].glob("snapshot-*"))
+        has_snapshot |= any(run_directory.path.glob("snapshot-*"))
         state = read_state(directory) if (directory / "probe").exists() else None
         for summary in state.recent_steps[len(steps) :] if state else ():
-            cpu_seconds = sum(verifier.cpu_times()[:2])
-            loop_seconds = next(
-                sum(times) for key, *times in verifier.threads() if key == verifier.pid
-            )
+            counters = read_counters(run_directory.path, verifier, state)
             steps.append(
                 {
                     "step": summary.step,
-                    "seconds": round(summary.unix_time - last_time, 2),
-                    "cpu_seconds": round(cpu_seconds - last_cpu_seconds, 1),
-                    "event_loop_seconds": round(loop_seconds - last_loop_seconds, 1),
+                    "unix_time": summary.unix_time,
+                    "seconds": round(summary.unix_time - last_time, 3),
+                    **{key: round(counters[key] - last_counters[key], 2) for key in counters},
                     "has_snapshot": has_snapshot,
                     "admitted_count": summary.admitted_count,
+                    "contributor_count": state.contributor_counts[stage_index],
                     "refusal_count": state.refusal_count,
                     "peak_memory_gb": round(read_peak_memory(verifier.pid) / 1e9, 1),
                     "peak_disk_gb": round(peak_disk_bytes / 1e9, 1),
@@ -109,8 +130,7 @@ def observe_steps(directory: Path, processes: dict, step_count: int) -> list[dic
                 }
             )
             print(json.dumps(steps[-1]), flush=True)
-            last_time, last_cpu_seconds, has_snapshot = summary.unix_time, cpu_seconds, False
-            last_loop_seconds = loop_seconds
+            last_time, last_counters, has_snapshot = summary.unix_time, counters, False
     return steps
 
 
@@ -125,10 +145,10 @@ def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
         "snapshot_steps": [index for index, step in enumerate(steps) if step["has_snapshot"]],
         "median_seconds": round(median_seconds, 2),
         "snapshot_ratio": round(snapshot_seconds / median_seconds, 2),
-        "cpu_seconds": round(statistics.mean(step["cpu_seconds"] for step in steps), 1),
-        "event_loop_seconds": round(
-            statistics.mean(step["event_loop_seconds"] for step in steps), 1
-        ),
+        **{
+            key: round(statistics.mean(step[key] for step in steps), 2)
+            for key in (*COUNTER_NAMES, "contributor_count")
+        },
         "min_admitted_count": min(step["admitted_count"] for step in steps),
         "refusal_count": steps[-1]["refusal_count"],
         "peak_memory_gb": steps[-1]["peak_memory_gb"],
@@ -140,20 +160,22 @@ def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--stage", choices=["first", "last"], default="last")
-    parser.add_argument("--steps", type=int, default=22)
+    parser.add_argument("--stage", choices=STAGES, default="last")
+    parser.add_argument("--steps", type=int, default=22, help="including the warm-up")
+    parser.add_argument("--warmup-steps", type=int, default=4)
     parser.add_argument("--step-seconds", type=float, default=8.0)
     parser.add_argument("--cores", type=int, default=16)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
+    if not 0 < options.warmup_steps < options.steps:
+        parser.error("--warmup-steps must be at least 1, and less than --steps")
     with contextlib.ExitStack() as stack:
         run_directory = RunDirectory(Path(stack.enter_context(tempfile.TemporaryDirectory())))
         processes = start_nodes(stack, run_directory.path, options)
-        name = f"verifier-{int(options.stage == 'last')}"
-        directory = run_directory.get_bundle(name).get_node_directory(name)
-        steps = observe_steps(directory, processes, options.steps)[WARM_UP_STEP_COUNT:]
-        start_time = time.time() - sum(step["seconds"] for step in steps)
-        print(json.dumps(summarize_durations(run_directory.path, start_time)))
+        steps = observe_steps(run_directory, processes, STAGES[options.stage][0], options.steps)
+        start_time = steps[options.warmup_steps - 1]["unix_time"]
+        steps = steps[options.warmup_steps :]
+        print(json.dumps(summarize_durations(run_directory.path, start_time, len(steps))))
         print(json.dumps(summarize_steps(steps, run_directory)))
 
 

@@ -1,4 +1,4 @@
-"""The other verifier: a production mirror and backup, with a replayed stage and no large files."""
+"""Another verifier: a production mirror and backup, with a replayed stage and no large files."""
 
 import asyncio
 import functools
@@ -6,9 +6,6 @@ import itertools
 from collections import defaultdict
 
 import numpy as np
-from blake3 import blake3
-from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled
-from stagewise.verifier.attempt.work_items import DIGEST_SIZE
 
 from benchmarks.real_size.workers import create_hand_offs
 from stagewise.codecs.stage import StageCodecs
@@ -16,12 +13,14 @@ from stagewise.model.layout import create_layout
 from stagewise.protocol import trusted as messages
 from stagewise.protocol.records import Hop, InitialStage, StageCommit
 from stagewise.protocol.trusted import Direction
+from stagewise.protocol.worker import compute_digest
 from stagewise.storage.blobs import create_blob_id
 from stagewise.storage.footprint import estimate_stage_sizes
 from stagewise.transport.disk import SystemDisk
 from stagewise.verifier import node
 from stagewise.verifier.attempt.flow import Inbox
 from stagewise.verifier.durability import SNAPSHOT_LIFETIME_ATTEMPTS
+from stagewise.verifier.work_items import HOP_DIGEST_SIZE
 
 MAX_STORED_BYTES = 1 << 20
 HAND_OFF_FLOW_FRACTION = 0.25
@@ -34,22 +33,24 @@ def create_blob(size: float) -> tuple[str, memoryview]:
 
 
 class ReplayedStage:
-    """Replaces `HostedStage`."""
+    """Replaces `HostedStage` for the first or the last stage, next to stage `measured_index`."""
 
     stage = None
 
-    def __init__(
-        self, step_seconds, mark_snapshot, host, config, stage_index, _, mirror, blobs, *callbacks
-    ):
+    def __init__(self, measured_index, step_seconds, mark_snapshot, *arguments):
+        _, config, stage_index, _, mirror, blobs, *_ = arguments
+        self._measured_index = measured_index
         self._mark_snapshot, self._mirror, self._blobs = mark_snapshot, mirror, blobs
         self._stage_index, self._config = stage_index, config
         self._step_seconds, self._flow_end_time = step_seconds, 0.0
         codecs = StageCodecs(create_layout(config.model, stage_index), config.compression)
         self._payloads = create_hand_offs(codecs)
-        self._digests = [blake3(payload).digest(DIGEST_SIZE) for payload in self._payloads]
+        self._digests = [compute_digest(payload)[:HOP_DIGEST_SIZE] for payload in self._payloads]
         sizes = estimate_stage_sizes(config, stage_index)
-        self._update, self._snapshot = create_blob(sizes.update), create_blob(sizes.snapshot)
-        self._backup, self._stored_snapshot = f"verifier-{1 - stage_index}", None
+        self._backup, self._stored_snapshot = mirror.state.placements[stage_index].backup, None
+        is_measured = self._backup == f"verifier-{measured_index}"
+        self._update = create_blob(sizes.update if is_measured else 1)
+        self._snapshot = create_blob(sizes.snapshot if is_measured else 2)
         self._inboxes = defaultdict(Inbox)
 
     async def run(self):
@@ -83,12 +84,9 @@ class ReplayedStage:
             case messages.Plan():
                 return await self._run_flow(request, send)
             case messages.Reduce():
-                return messages.ReduceReport([], {}, 1.0, 1.0, [])
-            case AuditPaths():
-                microbatches = list(range(self._config.training.microbatch_count))
-                return PathReport(dict.fromkeys(Direction, microbatches))
-            case Settle():
-                return Settled([])
+                return messages.ReduceReport([], [], {}, 1.0, 1.0, [])
+            case messages.FinishAudits():
+                return messages.AuditReport(request.admitted, [])
             case messages.Prepare():
                 return messages.Prepared(await self._store_step(request))
         return messages.Aborted(None, [])
@@ -111,7 +109,7 @@ class ReplayedStage:
         return messages.FlowReport(hops, {}, [])
 
     async def _send_hand_offs(self, plan, direction, send):
-        address, count = (plan.attempt, 1 - self._stage_index, direction), len(plan.sample_ids)
+        address, count = (plan.attempt, self._measured_index, direction), len(plan.sample_ids)
         for index in range(count):
             send(messages.HandOff(*address, [index], [self._payloads[index % len(self._payloads)]]))
             await asyncio.sleep(HAND_OFF_FLOW_FRACTION * self._step_seconds / count)
@@ -125,7 +123,7 @@ class ReplayedStage:
                     del self._inboxes[plan.attempt]
                     return digests
                 for index, payload in zip(event.microbatches, event.payloads, strict=True):
-                    digests[index] = blake3(payload).digest(DIGEST_SIZE)
+                    digests[index] = compute_digest(payload)[:HOP_DIGEST_SIZE]
 
     async def _store_step(self, request):
         ledger, (update_hash, update) = self._mirror.state, self._update
@@ -156,7 +154,7 @@ class ReplayedStage:
         return tuple(self._mirror.state.eligible_worker_ids[self._stage_index])
 
 
-def install_neighbour(step_seconds: float, mark_snapshot) -> None:
+def install_neighbour(measured_index: int, step_seconds: float, mark_snapshot) -> None:
     """A real neighbour has a disk of its own, so this one discards the content of large files."""
     write_files = SystemDisk.write_files
 
@@ -169,5 +167,5 @@ def install_neighbour(step_seconds: float, mark_snapshot) -> None:
         await write_files(disk, {get_name(): b""})
 
     SystemDisk.write_files, SystemDisk.write_stream = write_small_files, discard_stream
-    node.HostedStage = functools.partial(ReplayedStage, step_seconds, mark_snapshot)
+    node.HostedStage = functools.partial(ReplayedStage, measured_index, step_seconds, mark_snapshot)
     node.SCRUB_SECONDS = 10**6

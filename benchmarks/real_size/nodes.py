@@ -2,24 +2,21 @@
 
 import contextlib
 import functools
+import math
 import sys
 from collections.abc import Iterator
 from pathlib import Path
-
-import numpy as np
-from stagewise.detection.audits.claims import Claim
 
 from benchmarks.real_size.neighbour import install_neighbour
 from benchmarks.real_size.timers import install_timers
 from benchmarks.real_size.workers import run_workers
 from stagewise.cli.main import main as run_command
-from stagewise.codecs.gradient import GradientCodec
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.detection.hand_offs.inspector import Inspector
-from stagewise.detection.uploads import declaration
 from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.transport.system import run_event_loop
-from stagewise.verifier.attempt import challenge
+from stagewise.verifier import tasks
+from stagewise.verifier.attempt import known_answers
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.hosting import HostedStage
 
@@ -47,12 +44,8 @@ def mark_snapshot(directory: Path, role: str) -> Iterator[None]:
 def install_verifier(directory: Path) -> None:
     replace_result(Inspector, "find_flags", {})
     replace_result(UploadChecksum, "evaluate_upload", None)
-    replace_result(GradientCodec, "find_mismatch", None)
-    replace_result(challenge, "has_absent_token_gradient", False)
-    replace_result(GradientCodec, "has_impossible_scale", False)
-    replace_result(declaration, "compute_excess", np.zeros(1))
-    challenge.MAX_SUM_ERROR = np.inf
-    replace_result(Claim, "compute_deviation", 0.0)
+    replace_result(known_answers, "are_known_losses_right", True)
+    tasks.MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = math.inf  # As for workers on home links.
     replace_result(StageStorage, "_compute_snapshot_offset", 0)  # As on a machine of its own.
     store_snapshot = HostedStage._store_snapshot
 
@@ -72,9 +65,9 @@ def main() -> None:
         name = f"verifier-{stage_index}"
         install_verifier(directory)
         install_timers(directory)
-    elif role == "neighbour":
-        name = f"verifier-{1 - stage_index}"
-        install_neighbour(float(sys.argv[4]), functools.partial(mark_snapshot, directory, role))
+    elif role.startswith("neighbour"):
+        name, marker = f"verifier-{role[-1]}", functools.partial(mark_snapshot, directory, role)
+        install_neighbour(stage_index, float(sys.argv[4]), marker)
     run_command([name.partition("-")[0], str(directory / "bundles" / name)])
 
 

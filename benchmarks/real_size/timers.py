@@ -1,30 +1,33 @@
-"""Records the duration of each part of a verifier's step."""
+"""Records the duration of each part of a verifier's step, and its traffic."""
 
 import asyncio
-import statistics
+import mmap
 import time
 from collections import defaultdict
 from pathlib import Path
 
-from stagewise.verifier.attempt.tasks import StageTasks
-
 from stagewise.training import state
+from stagewise.transport.traffic import COUNTER_LAYOUT, PROCESS_TRAFFIC
 from stagewise.verifier import stage
-from stagewise.verifier.attempt import challenge, share_audit
+from stagewise.verifier.attempt import flow
+from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.hosting import HostedStage
+from stagewise.verifier.tasks import StageTasks
 
 FILE_NAME = "durations.txt"
+TRAFFIC_FILE_NAME = "traffic.bin"
 TIMER_SECONDS = 0.01
 PARTS = {
-    "open_attempt": (StageTasks, "__init__"),
-    "forward_check": (StageTasks, "_observe_forward"),
-    "backward_check": (StageTasks, "_observe_backward"),
-    "upload_sample": (share_audit, "draw_challenge"),
-    "upload_claims": (challenge, "_parse_claims"),
-    "upload_checksum": (StageTasks, "_evaluate_checksum"),
-    "audit_case": (share_audit, "create_audit_case"),
+    "table_copy": (Inspection, "_copy_tables"),
+    "result_decoding": (StageTasks, "_decode_results"),
+    "magnitude_check": (Inspection, "select_finite_results"),
+    "forward_check": (Inspection, "_observe_forward"),
+    "backward_check": (Inspection, "_observe_backward"),
+    "cohort_check": (Inspection, "flag_results"),
+    "operand_digests": (flow, "describe_hops"),
+    "upload_checksum": (Inspection, "_evaluate_checksum"),
     "sum": (Reduction, "_compute_sums"),
     "optimizer": (stage, "apply_gradient"),
     "orthogonalization": (state, "orthogonalize_matrices"),
@@ -36,6 +39,9 @@ PARTS = {
 
 def install_timers(directory: Path) -> None:
     file = (directory / FILE_NAME).open("ab", buffering=0)
+    with (directory / TRAFFIC_FILE_NAME).open("w+b") as counters:
+        counters.truncate(COUNTER_LAYOUT.size)
+        PROCESS_TRAFFIC.set_buffer(memoryview(mmap.mmap(counters.fileno(), 0)))
 
     def record_duration(name: str, start_time: float) -> None:
         file.write(f"{name} {start_time} {time.time() - start_time}\n".encode())
@@ -69,15 +75,24 @@ def install_timers(directory: Path) -> None:
     HostedStage.run = run_with_timer
 
 
-def summarize_durations(directory: Path, start_time: float) -> dict[str, list[float]]:
-    """Return the median and the maximum seconds of one call of each part after `start_time`."""
+def read_traffic(directory: Path) -> tuple[int, int]:
+    """Return the bytes that the verifier has sent and received."""
+    return COUNTER_LAYOUT.unpack((directory / TRAFFIC_FILE_NAME).read_bytes())
+
+
+def summarize_durations(
+    directory: Path, start_time: float, step_count: int
+) -> dict[str, list[float]]:
+    """Return each part's wall time in a step, and its longest call, after `start_time`.
+
+    Calls in different threads overlap, and `optimizer` includes `orthogonalization`.
+    """
     durations = defaultdict(list)
-    for name, call_time, seconds in map(
-        str.split, (directory / FILE_NAME).read_text().splitlines()
-    ):
-        if float(call_time) >= start_time:
-            durations[name].append(float(seconds))
+    for line in (directory / FILE_NAME).read_text().split("\n")[:-1]:
+        name, call_time, duration = line.split()
+        if float(call_time) + float(duration) >= start_time:
+            durations[name].append(float(duration))
     return {
-        name: [round(statistics.median(values), 3), round(max(values), 3)]
+        name: [round(sum(values) / step_count, 3), round(max(values), 3)]
         for name, values in sorted(durations.items())
     }

@@ -1,26 +1,23 @@
-"""Workers that answer every request at once, with prepared tensors of the right size."""
+"""Workers that answer every request at once, with prepared results of the right size.
+
+A result is a pure function of its hand-off, so every audit confirms it.
+"""
 
 import asyncio
 import functools
 import math
+import zlib
+from typing import NamedTuple
 
 import numpy as np
 import torch
-from msgspec.structs import replace
-from stagewise.detection.audits.measurements import (
-    BUCKET_SIZE,
-    CHANNELS_PER_SAMPLE,
-    PROJECTION_COUNT,
-    get_sample_units,
-)
-from stagewise.detection.audits.sampling import count_declared_values
-from stagewise.worker.audits import AuditAssembler
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.worker import compute_digest
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import create_invitation
 from stagewise.transport.system import create_host
@@ -28,36 +25,49 @@ from stagewise.worker.joining import Joiner
 
 WORKERS_PER_PROCESS = 10
 DISTINCT_PAYLOAD_COUNT = 16
+KEY_SIZE = 256
+"""The last bytes of a hand-off, which identify it."""
+RELATIVE_UPDATE_SIZE = 0.15
+"""The RMS of what a stage adds to its input. It sets the size of the residual code."""
 
 
-def create_hand_offs(codecs: StageCodecs) -> list[bytes]:
-    model = codecs.layout.model
-    shape = (DISTINCT_PAYLOAD_COUNT, model.sequence_length, model.hidden_size)
-    return codecs.hand_off.encode(torch.randn(shape))
+def create_hand_offs(codecs: StageCodecs, relative_update_size: float = 0.0) -> list[bytes]:
+    model, generator = codecs.layout.model, torch.Generator().manual_seed(0)
+    shape = (2, DISTINCT_PAYLOAD_COUNT, model.sequence_length, model.hidden_size)
+    values, updates = torch.randn(shape, generator=generator)
+    return codecs.hand_off.encode(values + relative_update_size * updates)
 
 
-def draw_floats(count: int) -> bytes:
-    return np.random.default_rng().standard_normal(count, np.float32).tobytes()
+class EncodedResult(NamedTuple):
+    """Indexed by `ResultFormat`."""
+
+    payload: bytes
+    residual: bytes
+    digest: bytes
 
 
-def count_projections(value_count: int) -> int:
-    return -(-value_count // BUCKET_SIZE) * PROJECTION_COUNT
+def create_result(payload: bytes, residual: bytes = b"") -> EncodedResult:
+    return EncodedResult(payload, residual, compute_digest(payload))
 
 
 class Replies:
-    """Shared by the workers of one process."""
+    """Shared by the workers of one process, so it must hold no state of a connection."""
 
     def __init__(self, codecs: StageCodecs) -> None:
-        self._codecs, self._layout = codecs, codecs.layout
-        self._outputs = self._input_gradients = create_hand_offs(codecs)
-        if self._layout.is_last:
-            losses = 5 + torch.rand(DISTINCT_PAYLOAD_COUNT, self._layout.model.sequence_length)
-            self._outputs = codecs.encode_outputs(losses)
-        else:
-            self._input_gradients = [b""]
-        self._uploads: dict[int, memoryview] = {}
-        self._projection_count = 0
-        self._audit_assembler = AuditAssembler()
+        self._codecs, layout = codecs, codecs.layout
+        operands = create_hand_offs(codecs)
+        self._indices = {item[-KEY_SIZE:]: index for index, item in enumerate(operands)}
+        payloads = residuals = create_hand_offs(codecs, RELATIVE_UPDATE_SIZE)
+        if codecs.residual is not None:
+            residuals = codecs.residual.compress(payloads, operands)
+        self._outputs = self._input_gradients = list(map(create_result, payloads, residuals))
+        if layout.is_last:
+            losses = torch.linspace(5, 6, layout.model.sequence_length)
+            self._outputs = [create_result(*codecs.encode_outputs(losses[None]))]
+        if layout.is_first:
+            self._input_gradients = [create_result(b"")]
+        self._upload_codecs: dict[int, str] = {}
+        """By seed."""
         self._get_upload = functools.cache(self._encode_upload)
 
     def create_reply(self, request: Message) -> Message | None:
@@ -65,51 +75,52 @@ class Replies:
             case messages.Forward() | messages.Backward():
                 is_forward = isinstance(request, messages.Forward)
                 results = self._outputs if is_forward else self._input_gradients
-                return messages.Tensors([results[i % len(results)] for i in request.microbatches])
+                hand_offs, result_format = request.get_hand_offs(), request.result_format
+                return messages.Tensors(self._select_results(results, hand_offs, result_format))
             case messages.Upload():
-                self._uploads[request.seed] = self._get_upload(request.codec)
-                return messages.WeightGradient(self._uploads[request.seed][: request.max_size])
+                self._upload_codecs[request.upload_format.seed] = request.upload_format.codec
+                upload, digest = self._get_upload(request.upload_format.codec)
+                return messages.WeightGradient(upload[: request.max_size], digest)
             case messages.FetchUpload():
-                upload = self._uploads[request.seed]
+                upload, _ = self._get_upload(self._upload_codecs[request.seed])
                 return messages.WeightGradient(upload[request.offset :][: request.size])
-            case messages.ChallengeUpload():
-                value_count = peak_count = 0
-                if request.sample:
-                    codec = self._codecs.get_gradient_codec(request.sample.codec)
-                    value_count, peak_count = count_declared_values(request.sample, codec)
-                values = draw_floats(value_count)
-                self._projection_count = count_projections(value_count) or self._projection_count
-                projections = draw_floats(self._projection_count * len(request.groups))
-                return messages.Claims(values, projections, bytes(peak_count))
-            case messages.AuditPart():
-                whole = self._audit_assembler.append_part(request)
-                return whole and self.create_reply(whole)
-            case messages.AuditSlice(audit=audit, total_row_count=count):
-                if request.first_row + len(audit.operands.inputs) == count:
-                    operands = replace(audit.operands, inputs=[b""] * count)
-                    return self.create_reply(replace(audit, operands=operands))
             case messages.Audit():
-                return messages.Measurements(draw_floats(self._count_measurements(request)))
+                return messages.Digests(b"".join(self._list_digests(request)))
             case messages.MeasureLink():
                 return messages.LinkSample(bytes(request.size))
         return None
 
-    def _encode_upload(self, codec_name: str) -> memoryview:
-        """Any bytes are valid codes, so only the scales need their own range."""
-        codec = self._codecs.get_gradient_codec(codec_name)
-        scales = codec._scales.encode(np.ones(codec.block_count, np.float32), 0)
-        return memoryview(scales + np.random.bytes(codec.payload_size - len(scales)))
+    def _select_results(
+        self,
+        results: list[EncodedResult],
+        hand_offs: list[bytes],
+        result_format: messages.ResultFormat = messages.ResultFormat.DIGEST,
+    ) -> list[bytes]:
+        selected = []
+        for hand_off in hand_offs:
+            key = hand_off[-KEY_SIZE:]
+            result = results[self._indices.get(key, zlib.crc32(key)) % len(results)]
+            if result_format is messages.ResultFormat.RESIDUAL and key not in self._indices:
+                selected += self._codecs.residual.compress([result.payload], [hand_off])  # A probe.
+            else:
+                selected.append(result[result_format])
+        return selected
 
-    def _count_measurements(self, request: messages.Audit) -> int:
-        model, operands = self._layout.model, request.operands
-        hand_off_count = -(-model.hidden_size // CHANNELS_PER_SAMPLE) + 1
-        token_counts = [2 if self._layout.is_last else hand_off_count]
-        if operands.output_gradients is not None and not self._layout.is_first:
-            token_counts.append(hand_off_count)
-        row_size = sum(count * model.sequence_length + 2 for count in token_counts)
-        value_count = len(get_sample_units(sample)) if (sample := request.gradient_sample) else 0
-        gradient_count = count_projections(value_count) + (request.upload is not None)
-        return len(operands.inputs) * row_size + gradient_count
+    def _list_digests(self, request: messages.Audit) -> list[bytes]:
+        operands = request.operands
+        digests = self._select_results(self._outputs, operands.inputs)
+        digests += self._select_results(self._input_gradients, operands.output_gradients or [])
+        if request.upload_format is not None:
+            digests.append(self._get_upload(request.upload_format.codec)[1])
+        return digests
+
+    def _encode_upload(self, codec_name: str) -> tuple[memoryview, bytes]:
+        """Return a payload and its digest. Any bytes are valid codes, but not valid scales."""
+        codec = self._codecs.get_gradient_codec(codec_name)
+        content = np.random.default_rng(0).bytes(codec.payload_size)
+        payload = np.frombuffer(content, np.uint8).copy()
+        codec._scales.encode_with_kernel(np.ones(codec._padded_count, np.float32), 0, payload)
+        return payload.data, compute_digest(payload.data)
 
 
 async def run_worker(joiner: Joiner, replies: Replies, downloads_weights: bool) -> None:
@@ -141,8 +152,9 @@ async def run_workers(run_directory: RunDirectory, stage_index: int, process_ind
         invitation = create_invitation(credentials, config.cluster, stage_index, name)
         return Joiner(host, invitation, WorkerKey.generate(), name, math.inf, {})
 
-    if process_index == 0:  # The neighbour's commits must name an enrolled worker.
-        await create_joiner(1 - stage_index, "neighbour").join_owner(None)
+    if process_index == 0:  # A neighbour's commits must name an enrolled worker.
+        for index in set(range(config.model.stage_count)) - {stage_index}:
+            await create_joiner(index, f"neighbour-{index}").join_owner(None)
     async with asyncio.TaskGroup() as group:
         for index in range(WORKERS_PER_PROCESS):
             joiner = create_joiner(stage_index, f"worker-{process_index}-{index}")
