@@ -90,7 +90,7 @@ async def run_worker(
                 token_count = layout.model.sequence_length
                 host = select_compute_host(host, layout.parameter_count * token_count)
             session = Session(host, connection, engine, progress, compute_rate)
-            monitor = asyncio.create_task(_monitor_memory(host, connection, engine))
+            monitor = asyncio.create_task(_monitor_memory(host, connection, engine, session))
             try:
                 owner = await session.run(joiner, admission.owner, drain)
             finally:
@@ -122,8 +122,11 @@ def _check_kernel_version(version: int) -> None:
         )
 
 
-async def _monitor_memory(host: Host, connection: Connection, engine: Engine) -> None:
+async def _monitor_memory(
+    host: Host, connection: Connection, engine: Engine, session: Session
+) -> None:
     """Follow other programs' memory use. The kernel's OOM killer gives no error first."""
+    await session.is_accepted.wait()
     while True:
         await asyncio.sleep(MEMORY_CHECK_SECONDS)
         previous_size = engine.max_share_size

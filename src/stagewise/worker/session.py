@@ -70,6 +70,8 @@ class Session:
         self._idle_start_time = math.inf
         self._has_joined_again = False
         self._declared_share_size = engine.max_share_size
+        self.is_accepted = asyncio.Event()
+        """Set by the reply to `Ready`, before which the verifier refuses every other message."""
         self._failure: WorkerError | None = None
         self._joiner: Joiner | None = None
         engine.begin_connection()
@@ -119,6 +121,8 @@ class Session:
             logger.info("%s did not accept the worker: %s", owner, error)
             await asyncio.sleep(SILENCE_CHECK_SECONDS)
             self._connection.close("the verifier did not accept the worker")
+        else:
+            self.is_accepted.set()
 
     def _accept_request(self, message: Message) -> asyncio.Future[Message] | None:
         if isinstance(message, Progress):
