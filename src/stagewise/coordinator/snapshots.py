@@ -31,7 +31,8 @@ def create_release(
     stored = {
         key for item in verifiers if item.capacity for key in item.capacity.unadopted_snapshots
     }
-    stored.difference_update(report.last_snapshot for report in stages if report)
+    for report in filter(None, stages):
+        stored.difference_update([report.last_snapshot, report.download])
     if not stored or not all(state.stages):
         return None
     abandoned = sorted(filter(state.is_pending_snapshot, stored - state.get_live_blobs()))

@@ -236,6 +236,8 @@ class StageReport(msgspec.Struct, frozen=True):
     is_snapshot_due: bool = False
     oversized_stages: dict[int, tuple[int, ...]] = msgspec.field(default_factory=dict)
     """By worker ID, the value in its last `Join`, unless that is empty."""
+    download: BlobId | None = None
+    """The replica that new workers download. Its ID looks like that of a pending snapshot."""
 
 
 class Capacity(msgspec.Struct, frozen=True):

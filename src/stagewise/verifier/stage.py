@@ -183,6 +183,7 @@ class Stage:
             workers.report_workers(),
             is_loaded=True,
             required_worker_count=quorum.size if quorum.trusted_ids else quorum.required_count,
+            download=workers.feed.get_download_blob(),
         )
 
     def _compute_start_count(self, ledger: LedgerState) -> int:

@@ -17,13 +17,15 @@ class ReplicaDownload:
     def __init__(self, disk: Disk, replica_hash: str, content: memoryview) -> None:
         self.replica_hash = replica_hash
         self.size = len(content)
+        self.blob_id: BlobId | None = None
         self._disk = disk
         self._source: memoryview | BlobId = content
         self._write_task: asyncio.Task[None] | None = None
 
     def move_to_disk(self, expiry: int) -> None:
         """No record names the blob, so garbage collection deletes it after attempt `expiry`."""
-        self._write_task = asyncio.create_task(self._write_blob(f"{expiry}-{self.replica_hash}"))
+        self.blob_id = f"{expiry}-{self.replica_hash}"
+        self._write_task = asyncio.create_task(self._write_blob(self.blob_id))
 
     async def read_range(self, offset: int, size: int) -> Buffer | None:
         """Return up to `size` bytes, or None if the file is lost. The worker checks the hash."""

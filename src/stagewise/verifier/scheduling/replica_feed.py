@@ -12,6 +12,7 @@ from torch import Tensor
 
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.protocol.base import Done
+from stagewise.protocol.records import BlobId
 from stagewise.protocol.worker import DeltaPart, WeightsChunk, WeightsDelta
 from stagewise.storage.footprint import MIN_DELTA_COUNT, MIN_LARGE_REPLICA_BYTES
 from stagewise.training.state import StageState
@@ -63,6 +64,7 @@ class ReplicaFeed:
         """By the hash of the replica that each applies to, oldest first."""
         self._max_delta_count = max(MIN_DELTA_COUNT, codec.full_size // codec.delta_size)
         self._download: ReplicaDownload | None = None
+        self._download_expiry = 0
 
     @property
     def replica_hash(self) -> str:
@@ -86,6 +88,9 @@ class ReplicaFeed:
             del self._deltas[next(iter(self._deltas))]
         if self._download is not None and not self._can_reach_newest(self._download.replica_hash):
             self._download = None
+
+    def get_download_blob(self) -> BlobId | None:
+        return self._download.blob_id if self._download else None
 
     def get_history(self) -> DeltaHistory:
         return DeltaHistory(self._codec.name, self.replica_hash, self._deltas)
@@ -152,7 +157,10 @@ class ReplicaFeed:
         content = self._codec.encode_full(self._replicas[-1].values)
         download = ReplicaDownload(self._disk, self.replica_hash, content)
         if self._is_large:
-            download.move_to_disk(expiry=self._get_attempt_number() + 2 * self._max_delta_count)
+            # The ledger may have released the previous ID, whose file would be deleted again.
+            expiry = self._get_attempt_number() + 2 * self._max_delta_count
+            self._download_expiry = max(expiry, self._download_expiry + 1)
+            download.move_to_disk(self._download_expiry)
         return download
 
     async def _send_replica(self, link: WorkerLink) -> bool:
