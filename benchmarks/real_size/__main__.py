@@ -9,8 +9,8 @@ ignores its verdict. Replayed neighbours send the hand-offs and receive the seco
 stores its own updates and snapshots on the verifier. Links are unlimited, and each attempt's flow
 lasts as long as is needed for one step every `--step-seconds`. There is no validation.
 
-Needs about 40 GB of memory and 70 GB of disk. Prints JSON lines: each step, the seconds in a step
-and the longest call of each part, and a summary.
+Needs about 40 GB of memory and 90 GB of free disk. Prints JSON lines: each step, the seconds in a
+step and the longest call of each part, and a summary.
 """
 
 import argparse

@@ -23,6 +23,7 @@ from stagewise.verifier.durability import SNAPSHOT_LIFETIME_ATTEMPTS
 from stagewise.verifier.work_items import HOP_DIGEST_SIZE
 
 MAX_STORED_BYTES = 1 << 20
+DISK_BYTES = 10**12
 HAND_OFF_FLOW_FRACTION = 0.25
 
 
@@ -166,6 +167,10 @@ def install_neighbour(measured_index: int, step_seconds: float, mark_snapshot) -
             pass
         await write_files(disk, {get_name(): b""})
 
+    async def measure_free_space(disk):
+        return DISK_BYTES
+
+    SystemDisk.measure_free_space = measure_free_space
     SystemDisk.write_files, SystemDisk.write_stream = write_small_files, discard_stream
     node.HostedStage = functools.partial(ReplayedStage, measured_index, step_seconds, mark_snapshot)
     node.SCRUB_SECONDS = 10**6
