@@ -81,7 +81,9 @@ class Nodes:
         if shared_log := open_shared_log(self._config.cluster, "run"):
             self._stack.push_async_callback(shared_log.close)
         peers = self._stack.enter_context(closing(Peers(host, self._config.cluster)))
-        ledger = Ledger(host, self._config, "coordinator-0", peers, log, shared_log)
+        ledger = Ledger(
+            host, self._config, "coordinator-0", peers, log, shared_log, needs_receipts=False
+        )
         await ledger.acquire_leadership()
         self._stack.push_async_callback(cancel_task, asyncio.create_task(ledger.run_replication()))
         return ledger
@@ -124,8 +126,8 @@ async def measure_appends(ledger: Ledger) -> None:
 def main(step_count: int, verifier_count: int, has_etcd: bool) -> None:
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        addresses = tuple(f"127.0.0.1:{port}" for port in find_free_ports(verifier_count))
-        cluster = ClusterConfig(verifiers=addresses)
+        addresses = tuple(f"127.0.0.1:{port}" for port in find_free_ports(1 + verifier_count))
+        cluster = ClusterConfig(coordinators=addresses[:1], verifiers=addresses[1:])
         if has_etcd:
             etcd = stack.enter_context(closing(EtcdCluster(directory / "etcd")))
             etcd.start()
