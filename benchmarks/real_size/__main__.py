@@ -112,6 +112,8 @@ def observe_steps(
         peak_disk_bytes = max(peak_disk_bytes, measure_disk_bytes(directory))
         has_snapshot |= any(run_directory.path.glob("snapshot-*"))
         state = read_state(directory) if (directory / "probe").exists() else None
+        if state and state.refusal_count > step_count:
+            sys.exit(f"{state.refusal_count} attempts were refused")
         for summary in state.recent_steps[len(steps) :] if state else ():
             counters = read_counters(run_directory.path, verifier, state)
             steps.append(

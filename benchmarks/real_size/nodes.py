@@ -16,7 +16,7 @@ from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.transport.system import run_event_loop
 from stagewise.verifier import tasks
-from stagewise.verifier.attempt import known_answers
+from stagewise.verifier.attempt import inspection, known_answers
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.hosting import HostedStage
 
@@ -44,6 +44,7 @@ def mark_snapshot(directory: Path, role: str) -> Iterator[None]:
 def install_verifier(directory: Path) -> None:
     replace_result(Inspector, "find_flags", {})
     replace_result(UploadChecksum, "evaluate_upload", None)
+    replace_result(inspection, "measure_upload", (1.0, None))
     replace_result(known_answers, "are_known_losses_right", True)
     tasks.MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = math.inf  # As for workers on home links.
     replace_result(StageStorage, "_compute_snapshot_offset", 0)  # As on a machine of its own.
