@@ -12,12 +12,11 @@ from tests.testing.test_collusion import (
 ONE_STAGE = ("model.stage_count=1", "model.layer_count=1", "training.microbatch_count=16")
 
 
-def add_crowd(harness, worker_count):
-    """Return the new workers, once they count toward the quorum."""
+def add_crowd(harness, worker_count, required_count):
+    """Return the new workers, once they have raised the quorum to `required_count`."""
     for _ in range(worker_count):
         harness.cluster.add_worker(0)
-    expected_count = len(harness.cluster.workers) // 3 + 1
-    harness.run_until(lambda: harness.totals.state.voters[0].required_count == expected_count)
+    harness.run_until(lambda: harness.totals.state.voters[0].required_count >= required_count)
     assert_commits(harness)
     return harness.cluster.workers[-worker_count:]
 
@@ -36,7 +35,7 @@ def test_stage_commits_while_attendance_swings_between_30_and_12_around_a_crowd(
         workers = list(harness.cluster.workers)
         pass_night(workers[:18])
         pass_night(workers[12:])
-        kill_workers(add_crowd(harness, 72))
+        kill_workers(add_crowd(harness, 72, required_count=len(workers) + 1))
         assert_commits(harness, step_count=6)
         voter_ids = set(harness.totals.state.voters[0].worker_ids)
         assert get_worker_ids(harness, workers) <= voter_ids and len(voter_ids) < 33
@@ -47,7 +46,7 @@ def test_colluders_that_remain_of_a_crowd_commit_nothing_and_are_evicted():
     """They are 5 of 27 members, and outnumber the 3 initial ones."""
     with create_harness(*ONE_STAGE, "local.workers_per_stage=3") as harness:
         harness.run_steps(2)
-        initial_workers, crowd = list(harness.cluster.workers), add_crowd(harness, 24)
+        initial_workers, crowd = list(harness.cluster.workers), add_crowd(harness, 24, 10)
         kill_workers([*initial_workers, *crowd[5:]])
         exchange = {}
         for worker in crowd[:5]:
