@@ -75,6 +75,8 @@ class Probes:
         self._attempt = _Attempt(
             tasks.attempt, tasks.oldest_attempt_number, tasks.replica_hash, links
         )
+        for link in filter(self._is_exempt, self._pool.links.values()):
+            self._pool.detector.apply_event(link.worker_id, Outcome.PASS)
         self.start_due_probes()
 
     def start_due_probes(self) -> None:
@@ -130,12 +132,23 @@ class Probes:
                             self._run_probe(link, probe, attempt)
                         )
 
+    def _is_exempt(self, link: WorkerLink) -> bool:
+        """Return whether each step needs the worker's audits, and a probe would delay them."""
+        pool, seconds = self._pool, 2 * self._codecs.hand_off_size / link.timing.downlink
+        return (
+            seconds > pool.config.scheduling.task_timeout_seconds
+            and len(pool.links) <= pool.quorum.required_count
+            and not pool.detector.count_strikes(link.worker_id)
+        )
+
     def _is_due(self, link: WorkerLink, attempt: _Attempt) -> bool:
         detector, number = self._pool.detector, attempt.id.number
         last_number = self._last_attempt_numbers.get(link.worker_id, -1)
         if link in self._running_links or link in attempt.selected_links or number == last_number:
             return False
         if link.is_draining or link.is_overdue or not (link.is_measured and link.replica_hashes):
+            return False
+        if self._is_exempt(link):
             return False
         match detector.get_state(link.worker_id):
             case State.UNVERIFIED | State.PROBATION:
