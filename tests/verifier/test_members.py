@@ -154,6 +154,30 @@ def test_guest_has_no_vote_and_lowers_no_quorum():
     assert quorum.member_count == 30 and not quorum.count_voters([0, 120])
 
 
+def test_guest_has_no_vote_in_an_earlier_list():
+    stage = Stage()
+    stage.commit_steps(range(102))
+    stage.ledger.apply(Rebalance((WorkerMove(0, 0, b"", 1),)))
+    quorum = stage.select_quorum(range(30))
+    assert quorum.required_count == 11 and not quorum.is_voter(0)
+
+
+def test_turnover_after_a_crowd_does_not_raise_the_quorum_for_good():
+    stage = Stage()
+    stage.commit_steps(range(102))
+    for _ in range(30):
+        stage.commit_steps([*range(24), *range(102, 108)], MAX_VISIT_COMMIT_COUNT // 10)
+    assert stage.count_members() == 30 and stage.can_commit(range(12))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their lists include the crowd")
+def test_workers_that_join_after_a_crowd_count_toward_12_of_30():
+    stage = Stage()
+    stage.commit_steps(range(102))
+    stage.commit_steps([*range(28), 102, 103])
+    assert stage.can_commit([*range(10), 102, 103])
+
+
 def test_evicted_worker_is_no_member():
     stage = Stage()
     stage.evict_workers([0])

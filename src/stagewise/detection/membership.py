@@ -25,6 +25,8 @@ class Member(NamedTuple):
     first_commit_count: int | None
     """The run's commit count when it joined. None for an initial member."""
     last_commit_count: int
+    own_peak_count: int = 0
+    """Like `peak_count`, but only since this member joined."""
 
     def has_stayed(self, commit_count: int) -> bool:
         first_count = self.first_commit_count
@@ -60,10 +62,11 @@ def record_attendance(
     new_ids = sorted(prompt_ids - {member.worker_id for member in members})
     newcomers = [Member(key, count_members(members), commit_count, commit_count) for key in new_ids]
     updated, live_count = [], 0
-    for worker_id, peak_count, first_count, last_count in (*members, *newcomers):
+    for worker_id, peak_count, first_count, last_count, own_count in (*members, *newcomers):
         if worker_id in live_ids:
             live_count, last_count = live_count + 1, commit_count
-        updated.append(Member(worker_id, max(peak_count, live_count), first_count, last_count))
+        peak_count, own_count = max(peak_count, live_count), max(own_count, live_count)
+        updated.append(Member(worker_id, peak_count, first_count, last_count, own_count))
     return updated
 
 
@@ -76,12 +79,24 @@ def forget_absent_members(
         if commit_count - member.last_commit_count >= MAX_VISIT_COMMIT_COUNT
         and not member.has_stayed(MAX_VISIT_COMMIT_COUNT)
     }
-    members = remove_members(members, visitor_ids)
+    if visitor_ids:
+        members = _recompute_peak_counts(remove_members(members, visitor_ids))
     if config.min_live_workers == "auto":
-        return members
+        return list(members)
     # The quorum of the remaining members must not fall below `min_live_workers`.
     min_count = 3 * (config.min_live_workers - 1) if config.min_live_workers > 2 else 0
     oldest = sorted(members, key=lambda member: -member.last_commit_count)[min_count:]
     expiry = commit_count - MAX_ABSENT_COMMIT_COUNT
     expired_ids = {member.worker_id for member in oldest if member.last_commit_count <= expiry}
     return remove_members(members, expired_ids)
+
+
+def _recompute_peak_counts(members: Sequence[Member]) -> list[Member]:
+    """A newcomer's `peak_count` can include forgotten visitors that had left before it joined."""
+    updated: list[Member] = []
+    for member in members:
+        peak_count, previous_count = member.peak_count, count_members(updated)
+        if member.first_commit_count is not None:
+            peak_count = previous_count + (member.own_peak_count > previous_count)
+        updated.append(member._replace(peak_count=peak_count))
+    return updated

@@ -58,6 +58,7 @@ class StageMembers:
         full = compute_quorum(*counts, self._config)._replace(voter_ids=assigned_ids)
         moved_ids = {member.worker_id for member in members} - assigned_ids
         quorum = select_quorum(full, members, moved_ids, live_ids & assigned_ids, self._config)
+        quorum = quorum._replace(voter_ids=frozenset(filter(quorum.is_voter, assigned_ids)))
         trusted_ids = (self.trusted_ids & live_ids) - suspended_ids
         if trusted_ids and quorum.count_voters(live_ids) < quorum.required_count:
             return quorum._replace(
