@@ -146,6 +146,14 @@ def test_moved_worker_is_a_member_until_a_newcomer_replaces_it():
         assert stage.select_quorum(live_ids)[:3] == (30, 11, 11)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remaining members are a list")
+def test_hostile_third_is_no_quorum_after_moves():
+    stage = Stage()
+    stage.move_workers(range(12, 30))
+    stage.commit_steps(range(12), 50_000)
+    assert not stage.can_commit(range(9))
+
+
 def test_guest_has_no_vote_and_lowers_no_quorum():
     stage = Stage()
     stage.ledger.apply(Rebalance((WorkerMove(0, 0, b"", 1), WorkerMove(120, 0, b"", 1))))
