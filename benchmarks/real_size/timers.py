@@ -9,7 +9,7 @@ from pathlib import Path
 from stagewise.training import state
 from stagewise.transport.traffic import COUNTER_LAYOUT, PROCESS_TRAFFIC
 from stagewise.verifier import stage
-from stagewise.verifier.attempt import flow
+from stagewise.verifier.attempt import flow, inspection
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.durability import StageStorage
@@ -27,6 +27,7 @@ PARTS = {
     "backward_check": (Inspection, "_observe_backward"),
     "cohort_check": (Inspection, "flag_results"),
     "operand_digests": (flow, "describe_hops"),
+    "upload_magnitude": (inspection, "measure_upload"),
     "upload_checksum": (Inspection, "_evaluate_checksum"),
     "sum": (Reduction, "_compute_sums"),
     "optimizer": (stage, "apply_gradient"),
