@@ -34,6 +34,7 @@ Exact results are equal on any operands, so a probe draws random ones, and a quo
 | The smallest upload codec, to save time | It hid a forgery of one row. Only the digest is sent, so the most precise codec is free |
 | Full payloads, and link samples in the same queue | On 0.25 Mbit/s, a verdict took many attempts. Slow uplinks send digests |
 | A probe for a slow worker that the quorum needs | On 0.08 Mbit/s, its audits waited behind the probe, and a step took 112 s in place of 56. Such a worker is now exempt. Leaving it out of its own probe's quorum saved only 28 s, and let an attacker with one peer go without a strike |
+| Only digests, always | A model tester's slow attacker sent true digests and wrong payloads, and stayed for over 100 attempts after a strike. On probation, payloads now follow |
 | A probe during a full download | The worker no longer had the probe's weights, and got a failure |
 | The quorum's reviews, unfiltered | They included the tested worker's own wrong audit. That refuted its right answer twice more, so **one flipped bit evicted an honest worker**. A model review found it |
 

@@ -82,6 +82,8 @@ class StageTasks:
         self.codecs = codecs
         self.pool = pool
         self._is_probe = is_probe
+        self.accepts_digests = is_probe
+        """Whether the next requests may ask for digests in place of payloads."""
         self._summed: dict[WorkerLink, list[int]] = defaultdict(list)
         """The microbatches of each worker's backward passes since its last upload, in order."""
         self._trained: dict[int, set[int]] = defaultdict(set)
@@ -192,7 +194,7 @@ class StageTasks:
     ) -> UploadClaim | None:
         link = share[0].link
         origin, share = self.get_origin(link), self._prepare_sum(share)
-        stride = 0 if self._is_probe else link.timing.compute_slice_size(link.timing.uplink)
+        stride = 0 if self.accepts_digests else link.timing.compute_slice_size(link.timing.uplink)
         size = min(stride, self.codecs.get_gradient_codec(upload_format.codec).payload_size)
         request = Upload(self.attempt, [work.microbatch for work in share], upload_format, size)
         cost = RequestCost(RequestKind.UPLOAD, reply_size=size)
@@ -273,7 +275,7 @@ class StageTasks:
     def _select_result_format(self, link: WorkerLink) -> ResultFormat:
         """On a slow uplink, the payloads of a probe would delay its verdict by many attempts."""
         uplink, size = link.timing.uplink, 2 * self.codecs.hand_off_size
-        if self._is_probe and size > uplink * self.pool.selector.compute_free_seconds():
+        if self.accepts_digests and size > uplink * self.pool.selector.compute_free_seconds():
             return ResultFormat.DIGEST
         if uplink < MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND and self.codecs.residual is not None:
             return ResultFormat.RESIDUAL

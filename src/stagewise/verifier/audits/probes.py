@@ -235,6 +235,26 @@ class Probes:
             # Without a verdict, the worker passes too: its admitted work then decides.
             if upload and detector.get_record(link.worker_id) == record:
                 detector.apply_event(link.worker_id, Outcome.PASS)
+                # A second pass in a row shows that the worker is too slow for admitted work.
+                if record.is_verified and has_recent_strike(record, attempt.id.number):
+                    await self._test_payloads(tasks, work)
+
+    async def _test_payloads(self, tasks: StageTasks, confirmed: WorkItem) -> None:
+        """True digests do not rule out wrong payloads."""
+        link, sizes = confirmed.link, self._pool.upload_sizes
+        work, tasks.accepts_digests = confirmed.copy_operands(link), False
+        *_, upload = await asyncio.gather(
+            tasks.request_forward([work]),
+            tasks.request_backward([work]),
+            tasks.request_upload([work], min(sizes, key=sizes.__getitem__)),
+        )
+        for direction, result in work.results.items():
+            if result.digest != confirmed.results[direction].digest:
+                detail = "its result did not have the digest that it had sent"
+                self._pool.strikes.add_strike(link.worker_id, result.origin, "malformed", detail)
+                return
+        if upload is not None and not upload.is_violation:
+            await tasks.fetch_upload(link, upload)
 
 
 def _copy_reviews(claim: Claim, tested_id: int) -> dict[int, Review]:
