@@ -28,7 +28,7 @@ Test: `test_memory_change_during_the_load_of_the_stage_does_not_disconnect`.
 ## Result
 
 Five steps committed, in 54 to 84 s each, with all microbatches and no refusal. The forger changed one bit of each upload from
-attempt 1 on, got strikes in attempts 1, 3 and 5, and was evicted. Nothing of it was committed from attempt 1 on, and no honest worker got a strike.
+attempt 1 on, got strikes in attempts 1, 3 and 5, and was evicted. No honest worker got a strike. `stagewise audit` was not run on the result.
 
 The run was stopped after three steps, at 68 GB of memory, and resumed with `training.max_steps_in_flight = 1`. The large stage loaded
 in 49 s, and the strike survived. It was stopped again at the eviction, with 29.5 GB on disk, so no commit after the eviction was observed.
