@@ -15,7 +15,7 @@ from stagewise.codecs.replica import hash_weights
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.model.layout import create_layout
-from stagewise.protocol.records import Commit, StepRoutes
+from stagewise.protocol.records import Commit, StepRoutes, Voters
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.blobs import create_blob_id
 from stagewise.storage.chain import CHECKPOINT_KEY, CONFIRMED_LENGTH_KEY
@@ -221,7 +221,11 @@ def test_evicted_worker_that_only_the_routes_name_fails(run):
             routes.hops[sample_id] = (replace(first, workers=(other_id, evicted_id)), last)
 
     commit = run.replace_first_stage(
-        contributors=(other_id,), accepted_counts=(), auditors=(), audited_counts=()
+        contributors=(other_id,),
+        accepted_counts=(),
+        auditors=(),
+        audited_counts=(),
+        voters=Voters((other_id,), 1),
     )
     run.rewrite_routes(change_routes, create_eviction(evicted_id), commit=commit)
     run.assert_audit(1, f"used data of worker {evicted_id}, which was evicted")

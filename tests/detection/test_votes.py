@@ -15,6 +15,8 @@ from stagewise.detection.auditor_count import (
 from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.violators import Results, Violators
 from stagewise.detection.votes import Vote
+from stagewise.protocol.trusted import Direction
+from stagewise.verifier.work_items import Result, Review, UploadClaim, WorkItem
 
 
 def create_vote(digests, member_count, violator_ids=(), is_violation=False):
@@ -130,3 +132,14 @@ def test_p7_violations_of_tainted_microbatches_stop_counting():
 )
 def test_described_risk_follows_the_settings(settings, worker_count, expected_text):
     assert expected_text in describe_collusion_risk(VerificationConfig(**settings), worker_count)
+
+
+def test_opponent_of_a_hand_off_does_not_support_its_upload():
+    """It would become a violator, although only the hand-off makes the upload fail its checksum."""
+    result = Result(1, b"forged", None, reviews={2: Review(b"forged", None), 3: Review(b"", None)})
+    work = WorkItem(0, b"", b"", None, results={Direction.FORWARD: result})
+    reviews = dict.fromkeys((2, 3), Review(b"true", None))
+    assert UploadClaim(1, b"true", None, [work], None, reviews=reviews).list_supporter_ids() == [
+        1,
+        2,
+    ]

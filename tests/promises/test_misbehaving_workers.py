@@ -166,7 +166,7 @@ def test_replayed_join_is_refused(cluster):
 
 def test_altered_invitation_is_refused(cluster):
     async def join_with_altered_ticket(client, invitation):
-        ticket = invitation.ticket[:-1] + b"\0"
+        ticket = invitation.ticket[:-1] + bytes([invitation.ticket[-1] ^ 1])
         return await client.join_run(WorkerKey.generate(), replace(invitation, ticket=ticket))
 
     assert run_client(cluster, join_with_altered_ticket).code == "invalid_invitation"

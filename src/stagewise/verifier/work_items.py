@@ -68,6 +68,17 @@ class UploadClaim(Claim):
     magnitude: float = 0.0
     """See `detection.uploads.magnitude`."""
 
+    def list_supporter_ids(self) -> list[int]:
+        """Wrong hand-offs make a violation of a true upload, so their opponents do not count."""
+        opponent_ids = {
+            key
+            for work in self.share
+            for result in work.results.values()
+            for key, review in result.reviews.items()
+            if review.digest != result.digest and key != self.worker_id
+        }
+        return [key for key in Claim.list_supporter_ids(self) if key not in opponent_ids]
+
 
 @dataclass(eq=False, slots=True)
 class WorkItem:

@@ -50,12 +50,15 @@ class Prefetch(NamedTuple):
 _PREFETCH = types.NamedUniTuple(types.intp, 3, Prefetch)
 
 
+# A kernel that links a cached one with inline assembly needs the parser too.
+binding.initialize_native_asmparser()
+
+
 def _emit_register_products(
     builder: ir.IRBuilder, sums: ir.Value, left: ir.Value, right: ir.Value
 ) -> ir.Value:
     """Add the two products of each lane's int16 pairs to `sums`."""
     if "vpdpwssd" in _INSTRUCTION:
-        binding.initialize_native_asmparser()
         function_type = ir.FunctionType(sums.type, [sums.type] * 3)
         constraints = "=v,0,v,v" if sums.type == INTEGERS else "=x,0,x,x"
         text = f"{_INSTRUCTION} $3, $2, $0"
