@@ -46,6 +46,9 @@ workers that stay just within each deadline, which took a third of the goodput i
 A device's slowness was first the median of each kind of request. A slow device that batches its requests then looked fast on most, and was late on one.
 It is now measured on a probe as a whole.
 
+Idle slow workers sent a whole link sample in every tenth attempt, and an audit behind one took 1.4 s of a step of 0.45 s. We first blamed the
+attacker of that test, and then the order of the replies. The whole sample now follows only a short one that was faster than predicted.
+
 Any lateness is a failure. That is simpler than the budget for pauses in 0.5.0, and worse for an unsteady honest worker:
 by calculation, one pause in each 60 working attempts gives backoffs of 4, 25, 157 and 512. The backoff must be that steep only because a
 late worker delays the step. Duplicating late tasks would remove that cost, and allow a mild one.

@@ -16,6 +16,7 @@ from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.violators import Results, Violators
 from stagewise.detection.votes import Vote
 from stagewise.protocol.trusted import Direction
+from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.work_items import Result, Review, UploadClaim, WorkItem
 
 
@@ -143,3 +144,12 @@ def test_opponent_of_a_hand_off_does_not_support_its_upload():
         1,
         2,
     ]
+
+
+@pytest.mark.parametrize(("strike_count", "outvoted_ids"), [(0, {1}), (2, set())])
+def test_p7_workers_with_two_strikes_outvote_nobody(strike_count, outvoted_ids):
+    pool = mock.MagicMock(quorum=compute_quorum(3, 3, VerificationConfig()), violators=())
+    pool.detector.count_strikes = lambda worker_id: strike_count * (worker_id != 1)
+    claim = Result(1, b"true", None, reviews=dict.fromkeys((2, 3), Review(b"forged", None)))
+    vote = Auditors(mock.Mock(pool=pool)).create_vote(claim, 1, ())
+    assert vote.decide_claim() == (False, outvoted_ids)

@@ -16,7 +16,7 @@ from tests.verifier.test_pool import OpenPool
 def create_upload(review_count, flag=None):
     """Worker 0 claims it for 8 microbatches, and the next `review_count` workers agree."""
     reviews = dict.fromkeys(range(1, 1 + review_count), Review(b"digest", mock.Mock()))
-    share = [mock.Mock(microbatch=index) for index in range(8)]
+    share = [mock.Mock(microbatch=index, results={}) for index in range(8)]
     return UploadClaim(0, b"digest", mock.Mock(), share, mock.Mock(), reviews=reviews, flag=flag)
 
 

@@ -30,7 +30,7 @@ async def run_attempts(test_worker, on_attempt):
     pool.add_strike(0)
     pool.strikes.notify_worker(pool.links[0])
     pool.select_workers("replica")
-    probes = Probes(mock.Mock(), mock.Mock(), pool)
+    probes = Probes(mock.Mock(), mock.Mock(hand_off_size=1), pool)
     probes._test_worker, probes._find_probe = test_worker, mock.Mock()
     probes._needs_new_probe = lambda *arguments: False
     task = asyncio.create_task(probes.run())

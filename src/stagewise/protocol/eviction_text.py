@@ -9,7 +9,7 @@ _EXPLANATIONS = {
     "review": "Its checks of other workers' results repeatedly differed from everyone else's.",
     "known_losses": "Its losses for a test input repeatedly differed from everyone else's.",
     "violation": "Its results were repeatedly far from what a correct computation gives.",
-    "malformed": "It repeatedly sent results of the wrong size or with invalid numbers.",
+    "malformed": "It repeatedly sent results that were malformed or contradicted their digests.",
     OPERATOR_CHECK: "The operator of the run removed it.",
 }
 _DEFAULT_EXPLANATION = "Its results repeatedly failed the checks of the run."

@@ -92,7 +92,10 @@ class WorkerMaintenance:
             # The whole sample would occupy a slow uplink for many steps.
             seconds = await _request_link_sample(link, MIN_TIMED_FRAME_BYTES)
             # A short sample gives a first estimate, but cannot raise that of a whole one.
-            if is_slow() and (seconds > MAX_LINK_SAMPLE_SECONDS or not link.is_measured):
+            transfer_seconds = seconds - link.timing.round_trip_seconds
+            max_seconds = MIN_TIMED_FRAME_BYTES / link.timing.uplink / DEADLINE_RATIO
+            is_faster = transfer_seconds < min(max_seconds, MAX_LINK_SAMPLE_SECONDS)
+            if is_slow() and not (is_faster and link.is_measured):
                 return
         seconds = await _request_link_sample(link, self._sample_size)
         if self._sample_size > DEADLINE_RATIO * link.timing.uplink * seconds:

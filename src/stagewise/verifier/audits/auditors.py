@@ -6,6 +6,7 @@ from typing import Any
 
 from stagewise.detection.auditor_count import compute_auditor_count
 from stagewise.detection.votes import Vote
+from stagewise.detection.worker_states import MAX_STRIKE_COUNT
 from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.verifier.audits.draw import draw_links
@@ -75,11 +76,18 @@ class Auditors:
         if self.needs_quorum(claim):
             auditor_count = max_count
         # A colluder that was caught must not help to confirm the next forgery.
-        auditor_count += sum(self._pool.detector.count_strikes(key) > 0 for key in digests)
+        strike_counts = {key: self._pool.detector.count_strikes(key) for key in digests}
+        auditor_count += sum(map(bool, strike_counts.values()))
         auditor_count = min(auditor_count, max_count)
         if auditor_count and claim.worker_id != NO_CLAIMANT_ID:
             auditor_count += not self.quorum.is_voter(claim.worker_id)
-        context = self.quorum, self._pool.violators, claim.is_violation
+        # Unlike the violators, strikes survive a restart and a move.
+        violator_ids = {
+            key
+            for key, count in strike_counts.items()
+            if count >= MAX_STRIKE_COUNT or key in self._pool.violators
+        }
+        context = self.quorum, violator_ids, claim.is_violation
         return Vote(
             claim.worker_id, digests, auditor_count, *context, claim.worker_id in claim.reviews
         )
