@@ -31,12 +31,18 @@ from stagewise.launcher.topology import MEGABIT, draw_worker_link, format_worker
 from stagewise.model.layout import create_layout
 from stagewise.testing.simulator.world import World
 from stagewise.transport.link import LinkProfile
-from stagewise.verifier.audits.draw import RESERVE_WEIGHT, SLOWNESS_EXPONENT, compute_max_weight
+from stagewise.verifier.audits.draw import (
+    MIN_AUDIT_SECONDS,
+    RESERVE_WEIGHT,
+    SLOWNESS_EXPONENT,
+    compute_max_weight,
+)
 from stagewise.verifier.scheduling.link import BULK_WINDOW
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.routing import Router
 from stagewise.verifier.scheduling.selection import ROTATION_FRACTION
 from stagewise.verifier.scheduling.timing import MIN_SLICE_SECONDS
+from stagewise.verifier.tasks import MAX_BULK_TOKEN_COUNT
 from stagewise.worker import costs
 
 UPDATE_LOG_BYTES_PER_PARAMETER = 1.07
@@ -70,6 +76,9 @@ class Worker:
         self.delta_download = None
         self._stage, self._round_trip_seconds = stage, link.round_trip_seconds
         self._queues = Queue(), Queue(), Queue()
+        self._slice_seconds = max(MIN_SLICE_SECONDS, self.latency_seconds)
+        self._audit_window = asyncio.Semaphore(BULK_WINDOW)
+        self._queued_audit_count = 0
 
     async def call(self, request_size: float, pass_count: float, reply_size: float) -> None:
         durations = (
@@ -83,14 +92,30 @@ class Worker:
             time = queue.serve(time, seconds)
         await asyncio.sleep(time + self._round_trip_seconds - now)
 
-    def predict_download_seconds(self, size: float) -> float:
-        backlog_seconds = max(0.0, self._queues[0].free_time - asyncio.get_running_loop().time())
-        return backlog_seconds + size / self.downlink
+    def predict_audit_seconds(self, microbatch_count: int) -> float:
+        total_count = self._queued_audit_count + microbatch_count
+        return MIN_AUDIT_SECONDS + total_count * self._stage.operand_size / self.downlink
+
+    def start_audit(self, microbatch_count: int) -> asyncio.Future:
+        """Queue the requests of one share. All audits of a worker have one `BULK_WINDOW`."""
+        stage = self._stage
+        batch_size = int(self._slice_seconds * self.downlink / (2 * stage.hand_off_size))
+        batch_size = max(1, min(batch_size, stage.max_audit_batch_size))
+
+        async def send_batch(remaining_count: int) -> None:
+            count = min(batch_size, remaining_count)
+            pass_count = AUDIT_PASS_COUNT * count
+            pass_count += costs.ENCODING_PASS_COUNT * (count == remaining_count)
+            async with self._audit_window:
+                await self.call(count * stage.operand_size, pass_count, 0)
+            self._queued_audit_count -= count
+
+        self._queued_audit_count += microbatch_count
+        return asyncio.gather(*map(send_batch, range(microbatch_count, 0, -batch_size)))
 
     async def call_in_slices(self, request_size: float, pass_count: float, reply_size: float):
         seconds = request_size / self.downlink + reply_size / self.uplink
-        seconds += pass_count * self._stage.pass_seconds
-        count = math.ceil(seconds / max(MIN_SLICE_SECONDS, self.latency_seconds))
+        count = math.ceil(seconds / self._slice_seconds)
         slices = iter(range(count))
 
         async def send_slices() -> None:
@@ -109,6 +134,8 @@ class Stage:
         pool = WorkerPool(config, codecs, StageDetector(layout, config, b"", None))
         self.link, self.rate = Queue(), local.verifier_mbit * MEGABIT * local.rate_scale / 8
         self.hand_off_size, self.delta_size = codecs.hand_off_size, codecs.replica.delta_size
+        self.operand_size = (2 - layout.is_first - layout.is_last) * self.hand_off_size
+        self.max_audit_batch_size = MAX_BULK_TOKEN_COUNT // config.model.sequence_length
         self.log_size = UPDATE_LOG_BYTES_PER_PARAMETER * layout.parameter_count + self.delta_size
         self.pass_seconds = costs.count_pass_flops(layout) / (1e9 * (local.worker_gflops or 1e9))
         self.upload_sizes, self.capacity = pool.upload_sizes, pool.capacity
@@ -144,17 +171,16 @@ class Stage:
         async def collect_share(worker: Worker, size: int) -> None:
             await worker.call(0, costs.ENCODING_PASS_COUNT, 0)
             codec = self.capacity.choose_gradient_codec(worker, is_early=True)
-            auditors = draw_auditors(worker, 2 * size * self.hand_off_size)
             await asyncio.gather(
                 worker.call_in_slices(0, 0, self.upload_sizes[codec]),
-                *(audit_share(auditor, size) for auditor in auditors),
+                *(auditor.start_audit(size) for auditor in draw_auditors(worker, size)),
             )
 
-        def draw_auditors(claimant: Worker, request_size: float) -> list[Worker]:
+        def draw_auditors(claimant: Worker, microbatch_count: int) -> list[Worker]:
             if self._generator.random() >= self._audit_fraction:
                 return []
             peers = [item for item in self.workers if item is not claimant]
-            seconds = {item: item.predict_download_seconds(request_size) for item in peers}
+            seconds = {item: item.predict_audit_seconds(microbatch_count) for item in peers}
             median = statistics.median(seconds.values())
             weights = {
                 item: min(1, median / seconds[item]) ** SLOWNESS_EXPONENT
@@ -164,10 +190,6 @@ class Stage:
             limit = compute_max_weight(list(weights.values()))
             peers.sort(key=lambda item: self._generator.expovariate(min(weights[item], limit)))
             return peers[: self.auditor_count]
-
-        async def audit_share(auditor: Worker, size: int) -> None:
-            await auditor.call_in_slices(2 * size * self.hand_off_size, AUDIT_PASS_COUNT * size, 0)
-            await auditor.call(0, costs.ENCODING_PASS_COUNT, 0)
 
         await asyncio.gather(*(collect_share(*item) for item in shares.items()))
 
