@@ -282,7 +282,7 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--evicted-fraction", type=float, default=0.1)
     parser.add_argument(
-        "--compression-ratio", type=float, default=0.65, help="the relative size of a result"
+        "--compression-ratio", type=float, default=0.83, help="the relative size of a result"
     )
     parser.add_argument("--mixed-links", action="store_true", help="see mixed_links.py")
     options = parser.parse_args()
