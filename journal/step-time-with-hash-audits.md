@@ -4,6 +4,33 @@ Release 0.5.0 needed 47 s for a step of the 7B run on `home`, because four audit
 Auditors now return hashes. The targets were 10 s, 4.5 times the goodput of 0.5.0, and 40% of its verifier's traffic.
 Times are in seconds of the 7B run unless marked otherwise. All runs use seed 0 and `training.overlap_ramp_steps=0`.
 
+## The full shape
+
+16 stages of 30 workers, 256 microbatches and 48 mixed attackers, at a quarter speed on an otherwise idle machine with 32 AMD EPYC cores.
+The command is in [Performance](../docs/performance.md#home). Runs of 1e51932 (0.5.0) and e55a141e alternated. The latter's default
+hand-off was `int6`; it has since returned to `int8`. Each run has 18 steps, of which 8 are timed.
+
+| | 0.5.0 | Hash audits, `int6` |
+|---|--:|--:|
+| Step | 43.1, 55.4, 43.9 | 15.7, 15.3, 16.6 |
+| Flow | 86.2, 110.2, 106.6 | 31.4, 31.8, 35.1 |
+| Reduce | 55.5, 98.1, 59.7 | 28.7, 26.0, 27.5 |
+| Prepare | 2.5, 3.9, 5.2 | 3.1, 3.8, 3.8 |
+| Core-seconds of the whole run | 8,119, 8,386, 7,165 | 4,333, 4,188, 4,463 |
+| GB on the loopback interface, with the initial downloads | 36.2, 36.9, 34.0 | 14.4, 14.4, 14.4 |
+| MB that a verifier sends for a committed step, refused attempts included | no counter | 29.2, 29.1, 29.1 |
+| Refused attempts | 4, 4, 4 | 4, 4, 4 |
+| The step of the last of the 48 evictions | 8, 10, 8 | 3, 3, 3 |
+| The most attempts until an eviction | 11, 15, 12 | 7, 7, 8 |
+| Honest workers that were late | 0, 0, 1 | 0, 0, 0 |
+
+No honest worker had a strike. **The medians give 15.7 s and 2.8 times the goodput, which misses both targets.**
+
+- One to three attackers were still present in 0.5.0's first timed steps. Its median agrees with the earlier 47 s nonetheless.
+- The step is 13% above the queue model for `int6` (14.0 s), and 60% above the bound (9.8 s). The flow is shorter than the model's 35.5 s.
+  The whole gap is after it: 31 s of Reduce and Prepare, against 20 s.
+- By the four-stage runs below, these steps use about 25 of the 32 cores. A slower run would show how much of the gap that causes.
+
 ## Four stages
 
 Four stages of 30 workers and 256 microbatches, as separate processes at e55a141e, with `local.memory_limit_gib=14` and a
@@ -29,7 +56,7 @@ the plan: a faster verifier link cannot really cost 4 s. The byte counts do not 
 - A verifier sends 35% of 0.5.0's bytes with `int6`, and **43% with `int8`**, which is the default again. That misses the target.
   Two of the four stages are end stages, which send half as many operands.
 - Audits are 17.9 MB of what a middle stage sends with `int8`, and the contributors' operands 4.5 MB.
-- All 12 attackers were evicted by step 7, within 8 attempts, with 36 strikes in all. No run had a refusal or an honest strike.
+- All 12 attackers were evicted by step 7, within 8 attempts, with 36 strikes in all. None of these runs had a refusal or an honest strike.
 
 ## The roofline
 
