@@ -78,10 +78,10 @@ def test_script_reports_a_small_case(script):
 @pytest.mark.parametrize("stage", ["first", "middle", "last"])
 def test_real_size_benchmark_commits_every_microbatch_with_four_auditors(stage):
     output = run_python(
-        f"-m benchmarks.real_size --stage {stage} --steps 3 --warmup-steps 1 --step-seconds 0.3 "
+        f"-m benchmarks.real_size --stage {stage} --steps 6 --warmup-steps 1 --step-seconds 0.3 "
         f"--set training.microbatch_count=60 {SMALL_MODEL}"
     )
     *steps, durations, summary = map(json.loads, output.splitlines())
     assert (summary["min_admitted_count"], summary["refusal_count"]) == (60, 0)
-    assert sum(step["audited_count"] for step in steps) >= 3 * 4 * 60
+    assert sum(step["audited_count"] for step in steps) >= 6 * 4 * 60
     assert {"forward_check", "upload_checksum", "sum", "optimizer", "store"} <= durations.keys()

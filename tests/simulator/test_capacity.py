@@ -44,7 +44,9 @@ class NoSpareMemorySimulation(OwnerFailureSimulation):
         stage_indices = range(len(cluster.stage_workers))
         for index, machine in enumerate(cluster.verifiers):
             own_indices = stage_indices[index :: len(cluster.verifiers)]
-            machine.memory_bytes = compute_required_memory(cluster, own_indices, worker_count)
+            machine.memory_bytes = compute_required_memory(
+                cluster.config, own_indices, worker_count
+            )
         owner.kill_process()
         await self.require_stall("of memory for stage")
         cluster.verifiers[0].memory_bytes *= 2

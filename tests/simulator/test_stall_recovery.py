@@ -111,7 +111,7 @@ def test_stage_leaves_a_verifier_that_rebuilds_wrong_weights(monkeypatch):
 def test_settings_beyond_the_memory_of_an_unhealthy_owner_are_refused(monkeypatch):
     async def run(simulation, owner):
         indices = range(len(simulation.cluster.stage_workers))
-        owner.memory_bytes = compute_required_memory(simulation.cluster, indices, 8)
+        owner.memory_bytes = compute_required_memory(simulation.cluster.config, indices, 8)
         intercept_writes(monkeypatch, owner, exceed_quota)
         await simulation.require_stall("has failed repeatedly")
         await asyncio.sleep(2)
@@ -153,7 +153,9 @@ def test_response_to_a_failed_link_respects_the_memory(spare_index):
         cluster, worker_count = simulation.cluster, simulation.scenario.workers_per_stage
         for index, machine in enumerate(cluster.verifiers):
             if index != spare_index:
-                machine.memory_bytes = compute_required_memory(cluster, [index], worker_count)
+                machine.memory_bytes = compute_required_memory(
+                    cluster.config, [index], worker_count
+                )
         await asyncio.sleep(1.5)
         routes = [("verifier-0", "verifier-1"), ("verifier-1", "verifier-0")]
         cluster.network.blocked_routes.update(routes)
@@ -238,7 +240,7 @@ def test_workers_that_leave_in_a_stall_do_not_block_a_takeover():
         cluster, steps = simulation.cluster, simulation.timeline.steps
         await change_settings(simulation, {"scheduling.min_workers_per_stage": 2})
         for machine in cluster.verifiers:
-            machine.memory_bytes = compute_required_memory(cluster, [1], 2)
+            machine.memory_bytes = compute_required_memory(cluster.config, [1], 2)
         assert await simulation._wait_until(
             lambda: len(steps[-1].commit.stages[1].contributors) > 2, 20
         )

@@ -157,7 +157,7 @@ def test_substitute_deletes_a_stage_after_handing_it_back(monkeypatch):
 def test_settings_beyond_the_memory_are_refused():
     async def run(simulation, owner):
         indices = range(len(simulation.cluster.stage_workers))
-        owner.memory_bytes = compute_required_memory(simulation.cluster, indices, 8)
+        owner.memory_bytes = compute_required_memory(simulation.cluster.config, indices, 8)
         simulation.cluster.start_operator(SetPaused(True))
         await asyncio.sleep(5)
         for count, expected_count in ((9, 9), (1024, 9)):

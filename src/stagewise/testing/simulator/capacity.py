@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from stagewise.config import RunConfig
 from stagewise.protocol.trusted import VerifierReport
 from stagewise.storage.footprint import PROCESS_BYTES, estimate_footprint
 from stagewise.testing.simulator.cluster import Cluster
@@ -9,13 +10,15 @@ from stagewise.testing.simulator.world import ViolationError
 
 
 def compute_required_memory(
-    cluster: Cluster, stage_indices: Iterable[int], worker_count: int
+    config: RunConfig, stage_indices: Iterable[int], worker_count: int
 ) -> int:
-    footprints = (estimate_footprint(cluster.config, i, worker_count, 0) for i in stage_indices)
+    footprints = (estimate_footprint(config, i, worker_count, 0) for i in stage_indices)
     return PROCESS_BYTES + sum(footprint.memory_bytes for footprint in footprints)
 
 
-def check_memory(cluster: Cluster, name: str, report: VerifierReport) -> None:
+def check_memory(cluster: Cluster, name: str, report: VerifierReport, config: RunConfig) -> None:
+    """`config` has the ledger's settings, which the verifier may not have received yet."""
     machine = next(item for item in cluster.verifiers if item.name == name)
-    if compute_required_memory(cluster, report.stages, worker_count=0) > machine.memory_bytes:
+    sizes = (compute_required_memory(item, report.stages, 0) for item in (cluster.config, config))
+    if all(size > machine.memory_bytes for size in sizes):
         raise ViolationError("capacity", f"{name} runs out of memory with {list(report.stages)}")

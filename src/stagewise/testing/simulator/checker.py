@@ -74,7 +74,8 @@ class RunChecker:
 
     def add_message(self, source: str, destination: str, message: Message) -> None:
         if isinstance(message, VerifierReport):
-            check_memory(self._cluster, source, message)
+            config = self._replay.state.resolve_config(self._cluster.config)
+            check_memory(self._cluster, source, message, config)
         elif isinstance(message, StrikeNotice):
             self._detectors.check_announced_strike(destination, message.reason)
         self._detectors.add_message(message)

@@ -174,7 +174,7 @@ class FaultInjector:
         cluster, generator = self._cluster, self._generator
         machine.kill_process()
         stage_indices, worker_count = range(generator.randint(0, 1)), len(cluster.stage_workers[0])
-        machine.memory_bytes = compute_required_memory(cluster, stage_indices, worker_count)
+        machine.memory_bytes = compute_required_memory(cluster.config, stage_indices, worker_count)
         used_bytes = sum(map(len, machine.disk.files.values()))
         machine.disk.size_bytes = generator.choice([used_bytes + 200_000, UNLIMITED_BYTES])
         machine.start_process()
