@@ -1,6 +1,10 @@
+import errno
+import sys
+from unittest import mock
+
 import pytest
 
-from stagewise.files import stage_directory
+from stagewise.files import stage_directory, sync_descriptor
 
 
 def test_two_commands_cannot_fill_one_output_directory(tmp_path):
@@ -11,3 +15,15 @@ def test_two_commands_cannot_fill_one_output_directory(tmp_path):
     with pytest.raises(OSError, match="not empty"), stage_directory(tmp_path, "second"):
         pass
     assert [path.name for path in tmp_path.iterdir()] == ["first"]
+
+
+def test_macos_uses_fsync_only_if_the_file_system_lacks_a_full_sync(monkeypatch):
+    fcntl, fsync = mock.Mock(), mock.Mock()
+    fcntl.fcntl.side_effect = [OSError(errno.ENOTSUP, "unsupported"), OSError(errno.EIO, "failed")]
+    monkeypatch.setitem(sys.modules, "fcntl", fcntl)
+    monkeypatch.setattr(sys, "platform", "darwin")
+    monkeypatch.setattr("os.fsync", fsync)
+    sync_descriptor(7)
+    with pytest.raises(OSError, match="failed"):
+        sync_descriptor(8)
+    fsync.assert_called_once_with(7)

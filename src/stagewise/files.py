@@ -1,6 +1,7 @@
 """Atomic, durable files: write a temporary file, sync it, rename it, and sync its directory."""
 
 import contextlib
+import errno
 import functools
 import os
 import re
@@ -175,9 +176,13 @@ def sync_descriptor(descriptor: int) -> None:
     if sys.platform == "darwin":
         import fcntl
 
-        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
-    else:
-        os.fsync(descriptor)
+        try:
+            fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+            return
+        except OSError as error:  # SMB and some other file systems lack the operation.
+            if error.errno not in (errno.ENOTSUP, errno.ENOTTY, errno.EINVAL):
+                raise
+    os.fsync(descriptor)
 
 
 def sync_directory(directory: Path) -> None:

@@ -46,7 +46,7 @@ def test_gpu_worker_needs_both_kinds_of_memory(
 
 
 def test_memory_check_respects_the_limit_of_a_container(monkeypatch):
-    monkeypatch.setattr("stagewise.transport.memory._read_cgroup_limits", lambda: [1000])
+    monkeypatch.setattr("stagewise.transport.memory._read_cgroup_limits", lambda: [(1000, 0)])
     with pytest.raises(WorkerError, match=r"Stage 1 needs .* of system memory"):
         create_tested_executor(LAYOUT, "cpu")
 
@@ -79,7 +79,7 @@ def test_unusable_gpu_is_explained(monkeypatch, cuda_version, visible_devices, e
 
 
 def test_memory_error_at_an_end_stage_names_a_smaller_stage(monkeypatch):
-    monkeypatch.setattr("stagewise.transport.memory._read_cgroup_limits", lambda: [1000])
+    monkeypatch.setattr("stagewise.transport.memory._read_cgroup_limits", lambda: [(1000, 0)])
     with pytest.raises(WorkerError, match="invitation with `--stage 1`"):
         create_tested_executor(create_layout(ModelConfig(), 0), "cpu")
 

@@ -2,6 +2,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+from stagewise import __version__
 from stagewise.codecs.replica import hash_weights
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.model.executor import StageExecutor
@@ -54,9 +55,13 @@ def test_interrupted_download_is_declared_and_resumes():
     engine = create_engine()
     content = engine.codecs.replica.encode_full(WEIGHTS)
     engine.execute_batch([WeightsChunk(REPLICA_HASH, 0, content[:1000])])
-    assert engine.declare_weights() == Ready([], REPLICA_HASH, 1000)
+    assert engine.declare_weights() == Ready(
+        [], REPLICA_HASH, 1000, version=__version__, device="CPU"
+    )
     engine.execute_batch([WeightsChunk(REPLICA_HASH, 1000, content[1000:])])
-    assert engine.declare_weights() == Ready([REPLICA_HASH], None, 0)
+    assert engine.declare_weights() == Ready(
+        [REPLICA_HASH], None, 0, version=__version__, device="CPU"
+    )
 
 
 def test_weights_with_another_hash_are_not_used():

@@ -51,7 +51,9 @@ def create_versions(count):
 
 def run_overlapping_attempts(versions, spare_bytes=0, strike_count=0):
     """Yield the replies of an engine that has four attempts open, each on its own version."""
-    engine = Engine(LAYOUT, CompressionConfig(), StageExecutor(LAYOUT), spare_bytes=spare_bytes)
+    engine = Engine(
+        LAYOUT, CompressionConfig(), StageExecutor(LAYOUT), measure_spare_bytes=lambda: spare_bytes
+    )
     engine.execute_batch([StrikeNotice(strike_count, "")])
     hand_off = torch.randn(1, 8, 64, generator=torch.Generator().manual_seed(0))
     payloads = engine.codecs.encode_outputs(hand_off)

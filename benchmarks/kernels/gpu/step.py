@@ -18,7 +18,7 @@ from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId
-from stagewise.worker.device import create_tested_executor, measure_spare_bytes
+from stagewise.worker.device import create_spare_memory_meter, create_tested_executor
 from stagewise.worker.engine import Engine
 from stagewise.worker.memory import estimate_device_bytes
 
@@ -90,14 +90,14 @@ def measure_stage(options: argparse.Namespace, stage_index: int) -> Iterator[dic
         "estimated_gb": round(estimate_device_bytes(layout) / 1e9, 2),
     }
     steps = create_steps(StageCodecs(layout, config.compression))
-    for spare_bytes in (0, measure_spare_bytes(executor, usable_host_bytes=0)):
-        engine = Engine(layout, config.compression, executor, spare_bytes=spare_bytes)
+    for meter in (lambda: 0, create_spare_memory_meter(executor)):
+        engine = Engine(layout, config.compression, executor, measure_spare_bytes=meter)
         gc.collect()
         if device.type == "cuda":
             torch.cuda.empty_cache()
             torch.cuda.reset_peak_memory_stats()
         results = [measure_requests(engine, step, device) for step in steps][-MEASURED_STEP_COUNT:]
-        result = {"stage": stage_index, "has_spare_memory": spare_bytes > 0}
+        result = {"stage": stage_index, "has_spare_memory": meter() > 0}
         result |= {name: [round(step[name], 2) for step in results] for name in results[0]}
         if device.type == "cuda":
             result["peak_gb"] = round(torch.cuda.max_memory_allocated() / 1e9, 2)

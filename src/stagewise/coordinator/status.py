@@ -121,6 +121,8 @@ def _create_worker_status(
         strike_count=report.strike_count if report else None,
         idle_reason=idle_reason,
         is_evicted_step_discarded=worker_id in ledger.discarded_step_evictions,
+        version=report.version if report else "",
+        device=report.device if report else "",
     )
 
 

@@ -36,6 +36,13 @@ def select_backend(device: torch.device, uses_reference: bool = False) -> Backen
     return _create_tested_backend(REFERENCE_BACKEND, device)
 
 
+def describe_backend(backend: Backend) -> str:
+    """Return the model of its device and its name, as in `NVIDIA GeForce RTX 4060 (cuda)`."""
+    device = backend.device
+    model = torch.cuda.get_device_name(device) if device.type == "cuda" else device.type.upper()
+    return model if backend.name == "cpu" else f"{model} ({backend.name})"
+
+
 def supports_triton(device: torch.device) -> bool:
     """Return whether the back end of Triton kernels has passed its test on `device`."""
     return device.type == "cuda" and select_backend(device, False).name == "cuda"

@@ -60,6 +60,9 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     """A sentence on why it has no share of the next step. Empty if it is active."""
     is_evicted_step_discarded: bool = False
     """A rollback has deleted `evicted_step`. The eviction still holds."""
+    version: str = ""
+    device: str = ""
+    """Like the release in `version`, the worker's own statement. Empty without a connection."""
 
 
 class StageStatus(msgspec.Struct, frozen=True):

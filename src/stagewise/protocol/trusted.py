@@ -211,7 +211,9 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     """The encoded `WorkerRecord`. Empty for a worker that has never failed."""
     strike_count: int = 0
     idle_reason: str = ""
-    """As in `WorkerStatus`."""
+    version: str = ""
+    device: str = ""
+    """The last three are as in `WorkerStatus`."""
 
 
 class StageReport(msgspec.Struct, frozen=True):

@@ -44,6 +44,11 @@ def compute_digest(result: Buffer) -> bytes:
 EMPTY_DIGEST = compute_digest(b"")
 
 
+def sanitize_label(text: str) -> str:
+    """Return the part of a worker's name, version or device that the run shows."""
+    return "".join(filter(str.isprintable, text[:MAX_NAME_LENGTH]))
+
+
 def create_join_statement(verifier: str, nonce: bytes) -> bytes:
     """Return the bytes that a worker signs to prove its key on one connection to `verifier`."""
     return b"stagewise join\0" + verifier.encode() + b"\0" + nonce
@@ -108,6 +113,9 @@ class Ready(Message, frozen=True):
     download_size: int
     max_share_size: ShareSize = MAX_SHARE_SIZE
     """The number of microbatches of one attempt for which the worker has memory."""
+    version: str = ""
+    device: str = ""
+    """For display only, like the release in `version`."""
 
 
 class ShareLimit(Message, frozen=True):
@@ -131,6 +139,8 @@ class Progress(Message, frozen=True):
     """False while the verifier cannot follow the ledger, so that it may have lost the stage."""
     audited_count: int = 0
     """Like `accepted_count`, for the microbatches of its peers that it repeated."""
+    backoff_attempt_count: int = 0
+    """The attempts until its backoff ends. It may get admitted work meanwhile."""
 
 
 class LedgerReceipt(Message, frozen=True):

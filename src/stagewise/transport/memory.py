@@ -1,6 +1,7 @@
 """The memory that this process can use before the operating system ends it."""
 
 import contextlib
+import itertools
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,7 +10,7 @@ import psutil
 
 _CGROUP_MEMBERSHIP_FILE = Path("/proc/self/cgroup")
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
-_CGROUP_LIMIT_FILE_NAMES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
+_CGROUP_LIMIT_FILE_NAMES = {"": ("memory.max", "memory.high"), "memory": ("memory.limit_in_bytes",)}
 """By controller name, which is empty in version 2 of cgroups."""
 
 
@@ -18,23 +19,39 @@ def measure_machine_memory() -> tuple[int, int]:
     return psutil.Process().memory_info().rss, psutil.virtual_memory().available
 
 
-def measure_usable_memory() -> int:
-    """Return the bytes that this process holds plus those that it can still obtain."""
-    process = psutil.Process()
-    limits = [sum(measure_machine_memory())]
+def measure_usable_memory(reserved_fraction: float = 0.0) -> int:
+    """Return the bytes that this process holds plus those that it can still obtain.
+
+    `reserved_fraction` of the memory of the machine, and of each cgroup, must stay available.
+    """
+    process, (resident_bytes, available_bytes) = psutil.Process(), measure_machine_memory()
+    if reserved_fraction:
+        available_bytes -= int(reserved_fraction * psutil.virtual_memory().total)
+    limits = [resident_bytes + available_bytes]
     if sys.platform == "linux":
-        limits += _read_cgroup_limits()
-        limits += (process.rlimit(kind)[0] for kind in (psutil.RLIMIT_AS, psutil.RLIMIT_DATA))
-    return min(limit for limit in limits if limit >= 0)  # `RLIM_INFINITY` is -1.
+        for limit, used_bytes in _read_cgroup_limits():
+            other_bytes = max(0, used_bytes - resident_bytes)
+            limits.append(limit - other_bytes - int(reserved_fraction * limit))
+        rlimits = (process.rlimit(kind)[0] for kind in (psutil.RLIMIT_AS, psutil.RLIMIT_DATA))
+        limits += (limit for limit in rlimits if limit >= 0)  # `RLIM_INFINITY` is -1.
+    return max(0, min(limits))
 
 
-def _read_cgroup_limits() -> Iterator[int]:
-    """A container or a service has the limits of its cgroup and of every ancestor."""
+def _read_cgroup_limits() -> Iterator[tuple[int, int]]:
+    """Yield each limit of the cgroup and of its ancestors, with the bytes that count against it."""
     for line in _CGROUP_MEMBERSHIP_FILE.read_text().splitlines():
         _, controller, path = line.split(":", 2)
-        if (file_name := _CGROUP_LIMIT_FILE_NAMES.get(controller)) is not None:
-            group = Path(path.lstrip("/"))
-            for directory in (group, *group.parents):
-                # An unlimited cgroup has no such file, or one with the content `max`.
-                with contextlib.suppress(OSError, ValueError):
-                    yield int((_CGROUP_ROOT / controller / directory / file_name).read_text())
+        group, file_names = Path(path.lstrip("/")), _CGROUP_LIMIT_FILE_NAMES.get(controller, ())
+        for ancestor, file_name in itertools.product((group, *group.parents), file_names):
+            directory = _CGROUP_ROOT / controller / ancestor
+            # An unlimited cgroup has no such file, or one with the content `max`.
+            with contextlib.suppress(OSError, ValueError):
+                yield int((directory / file_name).read_text()), _read_anonymous_bytes(directory)
+
+
+def _read_anonymous_bytes(cgroup_directory: Path) -> int:
+    with contextlib.suppress(FileNotFoundError):
+        for line in (cgroup_directory / "memory.stat").read_text().splitlines():
+            if line.startswith(("anon ", "total_rss ")):
+                return int(line.split()[1])
+    return 0

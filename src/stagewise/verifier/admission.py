@@ -14,7 +14,6 @@ from stagewise.protocol.records import OPERATOR_CHECK, Evidence, WorkerIdentity
 from stagewise.protocol.trusted import Application, LostOwner
 from stagewise.protocol.worker import (
     DUPLICATE_KEY_REASON,
-    MAX_NAME_LENGTH,
     PROTOCOL_VERSION,
     Admission,
     Challenge,
@@ -23,6 +22,7 @@ from stagewise.protocol.worker import (
     LedgerReceipt,
     Ready,
     create_join_statement,
+    sanitize_label,
 )
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
@@ -142,7 +142,7 @@ class Admissions:
                     identity.public_key,
                     identity.invitation_id,
                     identity.stage_index,
-                    _get_printable_name(request),
+                    sanitize_label(request.name),
                 )
                 if request.download_rate is not None:
                     connection.set_pacing_rate(request.download_rate)
@@ -219,7 +219,7 @@ class Admissions:
 
     async def _redeem_ticket(self, ticket: Ticket, request: Join) -> None:
         """Return once the ledger has the invitation as used by any key, or this key as evicted."""
-        name = _get_printable_name(request)
+        name = sanitize_label(request.name)
         application = Application(
             request.public_key,
             ticket.invitation_id,
@@ -319,10 +319,6 @@ async def _enforce_rate_limit(bucket: TokenBucket, unit: str) -> None:
         await asyncio.sleep(REFUSAL_DELAY_SECONDS)
         detail = f"this worker exceeds the limit of {bucket.tokens_per_second:g} {unit} a second"
         raise RequestError("unavailable", detail)
-
-
-def _get_printable_name(request: Join) -> str:
-    return "".join(filter(str.isprintable, request.name[:MAX_NAME_LENGTH]))
 
 
 def _is_pending(application: Application, ledger: LedgerState) -> bool:

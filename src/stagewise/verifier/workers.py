@@ -3,12 +3,21 @@
 import asyncio
 from collections.abc import Callable, Container, Mapping
 
+from msgspec.structs import replace
+
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.trusted import WorkerReport
-from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready, ShareLimit
+from stagewise.protocol.worker import (
+    MAX_TASK_SIZE,
+    Drain,
+    Progress,
+    Ready,
+    ShareLimit,
+    sanitize_label,
+)
 from stagewise.training.state import StageState
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
@@ -79,6 +88,8 @@ class StageWorkers:
                 link.connection.close("this verifier no longer runs the stage")
 
     def add_worker(self, worker_id: int, connection: Connection, declared: Ready) -> None:
+        version, device = map(sanitize_label, (declared.version, declared.device))
+        declared = replace(declared, version=version, device=device)
         link = WorkerLink(worker_id, connection, declared, self.pool.typical_overheads)
 
         def handle_message(message: Message) -> None:
@@ -161,6 +172,8 @@ class StageWorkers:
             self.pool.detector.export_record(link.worker_id),
             strike_count,
             idle_reason,
+            link.declared.version,
+            link.declared.device,
         )
 
     def _select_workers(self, replica_hash: str) -> str | None:
@@ -180,14 +193,17 @@ class StageWorkers:
         return self.run_activity or "training"
 
     async def _send_progress(self, has_leader: Callable[[], bool]) -> None:
+        detector = self.pool.detector
         while True:
             await asyncio.sleep(PROGRESS_SECONDS)
             for link in list(self.pool.links.values()):
                 accepted_count = self.accepted_counts.get(link.worker_id, 0)
                 audited_count = self.audited_counts.get(link.worker_id, 0)
                 activity = self._describe_activity(link) if has_leader() else NO_LEADER_ACTIVITY
+                record = detector.get_record(link.worker_id)
+                counts = audited_count, max(0, record.backoff_end - detector.attempt_number)
                 link.connection.notify(
-                    Progress(self._version, accepted_count, activity, has_leader(), audited_count)
+                    Progress(self._version, accepted_count, activity, has_leader(), *counts)
                 )
                 if link.is_draining and not (self.pool.is_active(link) or link.is_awaited):
                     link.connection.close("drained")

@@ -4,6 +4,7 @@ import functools
 import logging
 import os
 import shutil
+from collections.abc import Callable
 
 import torch
 
@@ -26,6 +27,9 @@ from stagewise.worker.self_test import SeededTask
 logger = logging.getLogger(__name__)
 
 GIBIBYTE = 2**30
+RESERVED_MEMORY_FRACTION = 0.25
+"""Caches leave this much of the system memory available. It covers the version that each worker of
+the machine may add at the same time, which is less than this fraction of its required memory."""
 INSTALLATION_URL = "https://pytorch.org/get-started/locally/"
 
 
@@ -99,14 +103,35 @@ def _select_correct_executor(layout: StageLayout, device: torch.device) -> Stage
     return executor
 
 
-def measure_spare_bytes(executor: StageExecutor, usable_host_bytes: int) -> int:
-    """Return the memory beyond `estimate_device_bytes` in which the worker may cache weights."""
-    if executor.device.type != "cuda":
-        return estimate_cpu_spare_bytes(executor.layout, usable_host_bytes)
-    return max(0, _measure_free_bytes(executor.device) - estimate_device_bytes(executor.layout))
+def create_spare_memory_meter(executor: StageExecutor) -> Callable[[], int]:
+    """Return a function for the bytes beyond `estimate_device_bytes` that may cache weights.
+
+    Other workers and programs share the system memory, so each call measures it again.
+    """
+    layout, device = executor.layout, executor.device
+    if device.type == "cuda":
+        spare_bytes = max(0, _measure_free_bytes(device) - estimate_device_bytes(layout))
+        return lambda: spare_bytes
+
+    def measure_spare_bytes() -> int:
+        usable_bytes = measure_usable_memory(RESERVED_MEMORY_FRACTION)
+        if device.type == "mps":
+            limit = torch.mps.recommended_max_memory()
+            usable_bytes = min(usable_bytes + measure_unified_bytes(device), limit)
+        return estimate_cpu_spare_bytes(layout, usable_bytes)
+
+    return measure_spare_bytes
+
+
+def measure_unified_bytes(device: torch.device) -> int:
+    """Return the system memory that this process holds for `device`, outside its resident set."""
+    return torch.mps.driver_allocated_memory() if device.type == "mps" else 0
 
 
 def _measure_free_bytes(device: torch.device) -> int:
+    if device.type == "mps":
+        torch.mps.empty_cache()
+        return torch.mps.recommended_max_memory() - measure_unified_bytes(device)
     set_current_device(device)
     torch.cuda.empty_cache()
     return torch.cuda.mem_get_info(device)[0]
@@ -132,9 +157,9 @@ def _describe_smaller_stage(layout: StageLayout) -> str:
 
 def _find_memory_shortage(layout: StageLayout, device: torch.device) -> str | None:
     checks = []
-    if is_cuda := device.type == "cuda":
+    if device.type in ("cuda", "mps"):
         checks.append((f"on {device}", estimate_device_bytes(layout), _measure_free_bytes(device)))
-    host_bytes = estimate_host_bytes(layout, is_cuda)
+    host_bytes = estimate_host_bytes(layout, has_device_memory=device.type == "cuda")
     free_bytes = max(0, measure_usable_memory() - _measure_program_bytes())
     checks.append(("of system memory", host_bytes, free_bytes))
     for location, required, available in checks:

@@ -11,7 +11,11 @@ import logging
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from stagewise import __version__
 from stagewise.config import CompressionConfig
+from stagewise.exact.selection import describe_backend
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.devices import set_current_device
@@ -93,19 +97,20 @@ class Engine:
         compression: CompressionConfig,
         executor: StageExecutor,
         max_share_size: int = MAX_SHARE_SIZE,
-        spare_bytes: int = 0,
+        measure_spare_bytes: Callable[[], int] = lambda: 0,
     ) -> None:
-        """`spare_bytes` is the device's memory beyond `estimate_device_bytes`."""
+        """`measure_spare_bytes` returns the device's memory beyond `estimate_device_bytes`."""
         self.codecs, self._compression = create_codecs(executor, compression), compression
         self.counter = PassCounter()
         self.max_batch_size = min(
             MAX_BATCH_SIZE, MAX_BATCH_TOKEN_COUNT // layout.model.sequence_length
         )
-        self.has_device_memory = executor.device.type == "cuda"
+        self.device = executor.device
         self.estimated_share_size = max_share_size
         """The microbatches for which the machine had memory when it was last measured."""
-        self._executor, self._spare_bytes = executor, spare_bytes
+        self._executor = executor
         self._replicas = ReplicaStore(self.codecs.replica, executor.device, self.counter)
+        self._replicas.measure_spare_bytes = measure_spare_bytes
         self._health = DeviceHealth(executor.device, MAX_SHARE_SIZE)
         self._self_test = SelfTest(executor, compression)
         self._attempts: dict[AttemptId, WorkerAttempt] = {}
@@ -123,7 +128,10 @@ class Engine:
         return max(1, len(self._attempts))
 
     def declare_weights(self) -> Ready:
-        return self._replicas.declare_replicas(self.max_share_size)
+        declared = self._replicas.declare_replicas(self.max_share_size)
+        return replace(
+            declared, version=__version__, device=describe_backend(self._executor.backend)
+        )
 
     def begin_connection(self) -> None:
         """A verifier continues no share or audit of an earlier connection."""
@@ -352,7 +360,7 @@ class Engine:
             while len(others) + is_summing > MAX_GRADIENT_COUNT:
                 others.pop(0).offload_partial_sum()
             cache_bytes = estimate_cache_bytes(self.codecs.layout, len(others) + is_summing)
-            self._replicas.max_cache_bytes = cache_bytes + self._spare_bytes
+            self._replicas.max_cache_bytes = cache_bytes
         executor.load_weights(self._replicas.prepare_weights(replica_hash, executor, is_second))
 
     def _iterate_executors(self) -> Iterator[StageExecutor]:

@@ -26,9 +26,9 @@ RECOVERY_BACKOFF_FACTOR = 16
 """Applies if an increase ends in another error, which costs the worker a backoff."""
 OUT_OF_MEMORY_PATTERN = re.compile(
     r"out of memory|can't allocate memory|not enough memory|bad_alloc|ALLOC(ATION)?_FAILED"
-    r"|^could not create a primitive$"
+    r"|^could not create a primitive$|Invalid buffer size|device not ready"
 )
-"""PyTorch's other allocators, oneDNN, cuBLAS and cuDNN raise a plain `RuntimeError`."""
+"""PyTorch's other allocators, oneDNN, cuBLAS, cuDNN, MPS and WSL raise a plain `RuntimeError`."""
 
 
 def is_out_of_memory(error: Exception) -> bool:

@@ -30,6 +30,9 @@ PERMANENT_REFUSALS = frozenset({"version_mismatch", "invalid_invitation", "invit
 MIN_RETRY_SECONDS = 0.1
 MIN_JOIN_TIMEOUT_SECONDS = 1.5
 MAX_JOIN_TIMEOUT_SECONDS = 30.0
+JOIN_TIMEOUT_RATIO = 3
+"""Relative to the last handshake, which is three of a join's four round trips."""
+REDIAL_SECONDS = 2.0
 
 
 class Joiner:
@@ -53,6 +56,8 @@ class Joiner:
         self._download_rate = (
             math.ceil(download_rate) if download_rate < MAX_DOWNLOAD_RATE else None
         )
+        self._timeout_seconds = MIN_JOIN_TIMEOUT_SECONDS
+        self._handshake_seconds = 0.0
         self._lost_owner: str | None = None
         self._owner_address: str | None = None
         self.last_error: str | None = None
@@ -75,20 +80,18 @@ class Joiner:
         as the stage moves.
         """
         verifier = first_choice or self._draw_verifier(excluded=None)
-        delay_seconds, timeout_seconds = MIN_RETRY_SECONDS, MIN_JOIN_TIMEOUT_SECONDS
+        delay_seconds = MIN_RETRY_SECONDS
+        self._reset_timeout()
         is_redirected, loop = False, asyncio.get_running_loop()
         while True:
             if not is_redirected:
                 wait_seconds = delay_seconds * self._host.random.uniform(0.5, 1.0)
                 retry_time = loop.time() + wait_seconds
             try:
-                connection, admission = await self._request_admission(
-                    verifier, timeout_seconds, wait_seconds
-                )
+                connection, admission = await self._request_admission(verifier, wait_seconds)
             except TimeoutError:
                 self._addresses.report_failure(verifier)
-                self.last_error = f"{verifier} did not answer in {timeout_seconds:.1f} s"
-                timeout_seconds = min(2 * timeout_seconds, MAX_JOIN_TIMEOUT_SECONDS)
+                self.last_error = f"{verifier} did not answer"
             except (ConnectionError, RequestError) as error:
                 self._addresses.report_failure(verifier)
                 self.last_error = f"{verifier}: {error}"
@@ -96,6 +99,7 @@ class Joiner:
                 if admission.owner == verifier:
                     self.last_error = self._lost_owner = None
                     self._owner_address = admission.verifiers.get(verifier)
+                    self._reset_timeout()
                     return connection, admission
                 connection.close("redirected")
                 if not is_redirected:
@@ -113,17 +117,29 @@ class Joiner:
         """Ask one other verifier for the stage's owner. Return it if its name or address is new."""
         verifier, self._lost_owner = self._draw_verifier(excluded=silent_owner), silent_owner
         try:
-            connection, admission = await self._request_admission(
-                verifier, MIN_JOIN_TIMEOUT_SECONDS, MAX_OWNER_WAIT_SECONDS
-            )
+            connection, admission = await self._request_admission(verifier, MAX_OWNER_WAIT_SECONDS)
         except (TimeoutError, ConnectionError, RequestError):
             return None
         except WorkerError:
             return verifier  # Joining there raises the refusal.
         connection.close("located the owner")
+        self._reset_timeout()
         address = admission.verifiers.get(admission.owner)
         is_same = (admission.owner, address) == (silent_owner, self._owner_address)
         return None if is_same else admission.owner
+
+    async def is_reachable(self, verifier: str) -> bool:
+        """Return whether it answers on a new connection. That does not affect the session."""
+        try:
+            connection, _ = await self._dial_until_answered(verifier)
+        except (ConnectionError, RequestError):
+            return False
+        connection.close("the verifier is reachable")
+        return True
+
+    def _reset_timeout(self) -> None:
+        scaled_seconds = JOIN_TIMEOUT_RATIO * self._handshake_seconds
+        self._timeout_seconds = max(MIN_JOIN_TIMEOUT_SECONDS, scaled_seconds)
 
     def _draw_verifier(self, excluded: str | None) -> str:
         names = self._addresses.list_names()
@@ -131,18 +147,61 @@ class Joiner:
         return self._host.random.choice(others or names)
 
     async def _request_admission(
-        self, verifier: str, timeout_seconds: float, wait_seconds: float
+        self, verifier: str, wait_seconds: float
     ) -> tuple[Connection, Admission]:
         if self._lost_owner in (None, verifier):
             wait_seconds = 0.0
-        async with asyncio.timeout(timeout_seconds + wait_seconds):
-            return await self._send_join(verifier, wait_seconds)
+        try:
+            async with asyncio.timeout(self._timeout_seconds + wait_seconds):
+                return await self._send_join(verifier, wait_seconds)
+        except TimeoutError:
+            self._timeout_seconds = min(2 * self._timeout_seconds, MAX_JOIN_TIMEOUT_SECONDS)
+            raise
+        except RequestError as error:
+            if error.code in PERMANENT_REFUSALS:
+                raise WorkerError(error.detail) from error
+            raise
 
-    async def _send_join(self, verifier: str, wait_seconds: float) -> tuple[Connection, Admission]:
-        address = self._addresses.get_address(verifier)
+    async def _dial_until_answered(self, verifier: str) -> tuple[Connection, Challenge]:
+        """Race the first dial, which suits any round trip, with a recent one.
+
+        TCP's retransmission backoff would delay the first dial long after the end of an outage.
+        """
+        dials = [asyncio.create_task(self._dial_verifier(verifier))]
+        try:
+            while True:
+                await asyncio.wait(
+                    dials, timeout=REDIAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                for dial in dials:
+                    if dial.done():
+                        dials.remove(dial)
+                        return dial.result()
+                if dials[1:]:
+                    dials.pop().cancel()
+                dials.append(asyncio.create_task(self._dial_verifier(verifier)))
+        finally:
+            for dial in dials:
+                if not (dial.cancel() or dial.cancelled() or dial.exception()):
+                    dial.result()[0].close("the join ended")
+
+    async def _dial_verifier(self, verifier: str) -> tuple[Connection, Challenge]:
+        if verifier not in self._addresses.list_names():  # A concurrent join replaced the list.
+            raise ConnectionError(f"{verifier} has left the run")
+        address, loop = self._addresses.get_address(verifier), asyncio.get_running_loop()
+        start_time = loop.time()
         connection = await self._host.network.connect(address, verifier)
         try:
             challenge = await connection.call(Hello(PROTOCOL_VERSION), Challenge)
+        except BaseException:
+            connection.close("the join ended")
+            raise
+        self._handshake_seconds = loop.time() - start_time
+        return connection, challenge
+
+    async def _send_join(self, verifier: str, wait_seconds: float) -> tuple[Connection, Admission]:
+        connection, challenge = await self._dial_until_answered(verifier)
+        try:
             signature = self._key.sign(create_join_statement(verifier, challenge.nonce))
             request = Join(
                 self._key.public_key,
@@ -159,10 +218,8 @@ class Joiner:
             admission = await connection.call(request, Admission)
             if admission.eviction is not None:
                 raise EvictedError(admission.eviction)
-        except BaseException as error:
+        except BaseException:
             connection.close("the join ended")
-            if isinstance(error, RequestError) and error.code in PERMANENT_REFUSALS:
-                raise WorkerError(error.detail) from error
             raise
         self._addresses, self._is_enrolled = AddressBook(admission.verifiers), True
         return connection, admission

@@ -57,7 +57,7 @@ def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
 def estimate_cpu_spare_bytes(layout: StageLayout, usable_bytes: int) -> int:
     """Return what a worker without a GPU may add to `estimate_cache_bytes`."""
     remaining_bytes = max(0, usable_bytes - estimate_host_bytes(layout, has_device_memory=False))
-    return _estimate_second_layout_bytes(layout) + remaining_bytes // 4
+    return _estimate_second_layout_bytes(layout) + remaining_bytes
 
 
 def _estimate_second_layout_bytes(layout: StageLayout) -> int:

@@ -15,7 +15,7 @@ from stagewise.transport.host import Host
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.inline import select_compute_host
 from stagewise.transport.invitation import Invitation
-from stagewise.worker.device import measure_spare_bytes
+from stagewise.worker.device import create_spare_memory_meter, measure_unified_bytes
 from stagewise.worker.engine import Engine, ExecutorFactory
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
@@ -130,8 +130,9 @@ async def _monitor_memory(
     while True:
         await asyncio.sleep(MEMORY_CHECK_SECONDS)
         previous_size = engine.max_share_size
+        usable_bytes = host.measure_usable_memory() + measure_unified_bytes(engine.device)
         engine.estimated_share_size = estimate_max_share_size(
-            engine.codecs.layout, engine.has_device_memory, host.measure_usable_memory()
+            engine.codecs.layout, engine.device.type == "cuda", usable_bytes
         )
         if engine.max_share_size != previous_size:
             connection.notify(ShareLimit(engine.max_share_size))
@@ -146,7 +147,7 @@ async def _create_engine(
     def construct_engine() -> Engine:
         executor = create_executor(layout)
         size = estimate_max_share_size(layout, executor.device.type == "cuda", usable_bytes)
-        limits = min(size, MAX_SHARE_SIZE), measure_spare_bytes(executor, usable_bytes)
+        limits = min(size, MAX_SHARE_SIZE), create_spare_memory_meter(executor)
         return engine_class(layout, admission.compression, executor, *limits)
 
     engine = await host.run_blocking(construct_engine)

@@ -8,6 +8,7 @@ first request after the hash is known.
 
 import math
 import weakref
+from collections.abc import Callable
 from concurrent.futures import wait
 from dataclasses import dataclass
 
@@ -70,12 +71,14 @@ def _compute_checksums(item: object) -> object:
 class ReplicaStore:
     """It outlives connections, and so does an interrupted download.
 
-    `max_cache_bytes` limits what can be rebuilt: the prepared weights and the newest tensor.
+    `max_cache_bytes` plus the current result of `measure_spare_bytes` limits what can be rebuilt:
+    the prepared weights and the newest tensor.
     """
 
     def __init__(self, codec: ReplicaCodec, device: torch.device, counter: PassCounter) -> None:
         self.is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
         self.max_cache_bytes: float = math.inf
+        self.measure_spare_bytes: Callable[[], int] = lambda: 0
         self._codec, self._device, self._counter = codec, device, counter
         self._keeps_deltas = codec.delta_size < codec.full_size
         self._versions: list[_Version] = []
@@ -192,6 +195,7 @@ class ReplicaStore:
         """Release the newest tensor first, and then the least recently used prepared weights."""
         if max_bytes == math.inf:
             return
+        max_bytes += self.measure_spare_bytes()
         sizes = [self._estimate_bytes(item.layout) for item in self._prepared.values()]
         if self._versions[0].source and sum(sizes) + self._codec.full_size > max_bytes:
             if self._check is not None:

@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.worker import (
     DUPLICATE_KEY_REASON,
-    Drain,
     LedgerReceipt,
     Progress,
     ShareLimit,
@@ -23,18 +22,11 @@ from stagewise.worker.engine import Engine, can_batch
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
 from stagewise.worker.status import WorkerProgress
+from stagewise.worker.watchdog import Watchdog
 
 logger = logging.getLogger(__name__)
 
-# The verifier sends `Progress` to an idle worker several times within this period.
-MIN_SILENCE_SECONDS = 2.0
-MAX_SILENCE_SECONDS = 30.0
-SILENCE_CHECK_SECONDS = 0.5
-# In `Progress` messages without a leader: when to look for a new owner, and the wait to look again.
-MAX_LEADERLESS_COUNT = 2
-LEADERLESS_BACKOFF_COUNT = 4
-# A draining worker leaves after this long without a request: its attempts may never end.
-MAX_DRAIN_IDLE_SECONDS = 30.0
+REFUSAL_DELAY_SECONDS = 0.5
 # An earlier join of this process can arrive late, and replace its session too.
 MAX_REPLACED_SESSION_COUNT = 2
 DUPLICATE_KEY_DELAY_SECONDS = 30.0
@@ -66,12 +58,10 @@ class Session:
         self._device_free_time = 0.0
         self._queue: deque[tuple[Message, asyncio.Future[Message]]] = deque()
         self._has_requests = asyncio.Event()
-        self._leaderless_count = 0
-        self._idle_start_time = math.inf
-        self._has_joined_again = False
         self._declared_share_size = engine.max_share_size
         self.is_accepted = asyncio.Event()
         """Set by the reply to `Ready`, before which the verifier refuses every other message."""
+        self._watchdog = Watchdog(connection, progress, self.is_accepted)
         self._failure: WorkerError | None = None
         self._joiner: Joiner | None = None
         engine.begin_connection()
@@ -87,7 +77,7 @@ class Session:
             # A verifier replies once it has loaded the stage, which may move before then.
             tasks.create_task(self._send_ready(owner))
             executing = tasks.create_task(self._execute_requests())
-            next_owner = await self._watch_verifier(joiner, owner, drain)
+            next_owner = await self._watchdog.watch_verifier(joiner, owner, drain)
             self._connection.close("the stage moved to another verifier")
             self._queue.clear()
             self._has_requests.set()
@@ -96,7 +86,7 @@ class Session:
         if self._failure is not None:
             raise self._failure
         is_replaced = self._connection.close_reason == DUPLICATE_KEY_REASON
-        if is_replaced and not self._has_joined_again:
+        if is_replaced and not self._watchdog.has_joined_again:
             joiner.replaced_session_count += 1
         else:
             joiner.replaced_session_count = 0
@@ -119,7 +109,7 @@ class Session:
             await self._connection.call(self._engine.declare_weights(), Done)
         except (ConnectionError, RequestError) as error:
             logger.info("%s did not accept the worker: %s", owner, error)
-            await asyncio.sleep(SILENCE_CHECK_SECONDS)
+            await asyncio.sleep(REFUSAL_DELAY_SECONDS)
             self._connection.close("the verifier did not accept the worker")
         else:
             self.is_accepted.set()
@@ -129,7 +119,8 @@ class Session:
             self._progress.step, self._progress.activity = message.step, message.activity
             self._progress.accepted_count = message.accepted_count
             self._progress.audited_count = message.audited_count
-            self._leaderless_count = 0 if message.has_leader else self._leaderless_count + 1
+            self._progress.backoff_attempt_count = message.backoff_attempt_count
+            self._watchdog.record_progress(message.has_leader)
             return None
         if isinstance(message, LedgerReceipt):
             if self._joiner is not None:
@@ -147,9 +138,9 @@ class Session:
         while not self._connection.is_closed:
             if not self._queue:
                 self._has_requests.clear()
-                self._idle_start_time = asyncio.get_running_loop().time()
+                self._watchdog.idle_start_time = asyncio.get_running_loop().time()
                 await self._has_requests.wait()
-                self._idle_start_time = math.inf
+                self._watchdog.idle_start_time = math.inf
                 self._device_free_time = asyncio.get_running_loop().time()
                 continue
             batch, futures = self._take_batch()
@@ -179,6 +170,7 @@ class Session:
         try:
             return await self._host.run_blocking(self._engine.execute_batch, batch)
         finally:
+            self._progress.task_count += hasattr(batch[0], "attempt")
             if self._compute_rate < math.inf:
                 await self._emulate_device(counter.pass_count - initial_count)
             if self._engine.max_share_size != self._declared_share_size:
@@ -201,42 +193,3 @@ class Session:
             batch.append(request)
             futures.append(future)
         return batch, futures
-
-    async def _watch_verifier(self, joiner: Joiner, owner: str, drain: asyncio.Event) -> str | None:
-        """Wait until the connection closes, or until a silent verifier has been replaced."""
-        connection = self._connection
-        silence_limit, silent_seconds, received_bytes = MIN_SILENCE_SECONDS, 0.0, 0
-        is_draining = False
-        while not connection.is_closed:
-            await asyncio.wait([connection.closed], timeout=SILENCE_CHECK_SECONDS)
-            if drain.is_set() and not is_draining:
-                is_draining = True
-                connection.notify(Drain())
-            is_leaderless = self._leaderless_count >= MAX_LEADERLESS_COUNT
-            idle_seconds = asyncio.get_running_loop().time() - self._idle_start_time
-            if is_draining and idle_seconds > (0 if is_leaderless else MAX_DRAIN_IDLE_SECONDS):
-                return None
-            if is_leaderless:
-                # A verifier that is cut off, or has a full disk, never learns of its replacement.
-                self._leaderless_count = -LEADERLESS_BACKOFF_COUNT
-                self._has_joined_again = True
-                if new_owner := await joiner.find_owner(owner):
-                    return new_owner
-            if connection.received_byte_count != received_bytes:
-                if silent_seconds >= silence_limit:
-                    # A false alarm. Without this, an overloaded verifier gets a storm of joins.
-                    silence_limit = min(2 * silence_limit, MAX_SILENCE_SECONDS)
-                silence_limit = max(MIN_SILENCE_SECONDS, 0.99 * silence_limit)
-                silent_seconds, received_bytes = 0.0, connection.received_byte_count
-                continue
-            silent_seconds += SILENCE_CHECK_SECONDS
-            if silent_seconds >= silence_limit and not connection.is_closed:
-                self._progress.activity = f"waiting for {owner}, which does not answer"
-                if is_draining:
-                    return None
-                connection.send_keepalive()  # The owner may have rebooted, and kept its stage.
-                self._has_joined_again = True
-                if new_owner := await joiner.find_owner(owner):
-                    return new_owner
-        logger.info("the connection to %s closed: %s", owner, connection.close_reason)
-        return None

@@ -16,5 +16,8 @@ class WorkerProgress:
     """Microbatches of this worker in the committed steps of the whole run."""
     audited_count: int = 0
     """Microbatches of its peers that it repeated for those steps."""
+    task_count: int = 0
+    """Increases whenever this process finishes a task."""
+    backoff_attempt_count: int = 0
     downloaded_bytes: int = 0
     download_total_bytes: int = 0
