@@ -3,8 +3,10 @@
 import asyncio
 import gc
 import os
+import random
 import socket
 import ssl
+import threading
 import weakref
 
 import pytest
@@ -26,11 +28,12 @@ OTHER_RUN = Credentials("operator", bytes(range(32)))
 class EchoServer:
     """Replies to `Hello` with the peer's name, and echoes other requests."""
 
-    def __init__(self):
+    def __init__(self, uses_threads):
         self.connections = []
+        self.uses_threads = uses_threads
 
     async def start(self, address="127.0.0.1:0"):
-        network = TlsNetwork(OPERATOR.issue_credentials("verifier-0"), None)
+        network = TlsNetwork(OPERATOR.issue_credentials("verifier-0"), None, self.uses_threads)
         self.listener = await network.listen(address, self.accept_connection)
 
     def accept_connection(self, connection):
@@ -39,13 +42,20 @@ class EchoServer:
         connection.handler = lambda message: name if isinstance(message, Hello) else message
 
     async def connect(self, identity=OPERATOR.authority_certificate, name="verifier-0"):
-        return await TlsNetwork(identity, None).connect(self.listener.address, name)
+        return await TlsNetwork(identity, None, self.uses_threads).connect(
+            self.listener.address, name
+        )
+
+
+@pytest.fixture(params=[False, True], ids=["event_loop", "threads"])
+def uses_threads(request):
+    return request.param
 
 
 @pytest.fixture(params=[run_event_loop, asyncio.run], ids=["uvloop", "asyncio"])
-def run_with_server(request):
+def run_with_server(request, uses_threads):
     async def run_test(test):
-        server = EchoServer()
+        server = EchoServer(uses_threads)
         await server.start()
         try:
             await test(server)
@@ -75,6 +85,43 @@ def test_frames_stay_in_order_behind_a_large_payload(run_with_server):
         assert connection.queued_byte_count > 2**20
         assert await asyncio.gather(*calls) == requests
         assert connection.queued_byte_count == 0
+
+    run_with_server(run_test)
+
+
+def test_frames_of_any_size_pass_in_both_directions_at_once(run_with_server):
+    async def run_test(server):
+        generator = random.Random(0)
+        connections = [await server.connect(OPERATOR) for _ in range(3)]
+        sizes = [int(2 ** generator.uniform(0, 22)) for _ in range(150)]
+        messages = [Tensors([generator.randbytes(size)]) for size in sizes]
+        replies = [generator.choice(connections).call(item, Tensors) for item in messages]
+        assert await asyncio.gather(*replies) == messages
+
+    run_with_server(run_test)
+
+
+@pytest.mark.parametrize("uses_threads", [True])
+def test_only_a_large_frame_starts_threads_and_they_end_with_the_connection(run_with_server):
+    async def run_test(server):
+        earlier_threads = set(threading.enumerate())
+
+        def count_threads():
+            return sum(item.name == "tls" for item in set(threading.enumerate()) - earlier_threads)
+
+        connection = await server.connect(OPERATOR)
+        await connection.call(Tensors([bytes(50_000)]), Tensors)
+        assert count_threads() == 0
+        await connection.call(Tensors([bytes(2**21)]), Tensors)
+        assert count_threads() == 2
+        reply = connection.call(Tensors([bytes(2**26)]), Tensors)
+        connection.abort("the test has ended")
+        with pytest.raises(ConnectionError):
+            await reply
+        async with asyncio.timeout(30):
+            await server.connections[0].closed
+            while count_threads():
+                await asyncio.sleep(0.01)
 
     run_with_server(run_test)
 

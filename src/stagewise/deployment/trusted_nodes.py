@@ -123,7 +123,8 @@ async def serve_verifier(
     config, credentials = _load_node(run_directory, name)
     directory = run_directory.get_node_directory(name)
     _check_origin(run_directory, name, credentials.run_id, config)
-    host = create_host(directory, credentials, link)
+    hand_off_size = config.model.sequence_length * config.model.hidden_size
+    host = create_host(directory, credentials, link, hand_off_size)
     # The run may depend on its blobs and its vote, so a used verifier starts and declines stages.
     if not (await host.disk.list_files(BLOB_DIRECTORY) or (directory / LEDGER_FILE_NAME).exists()):
         _check_capacity(config, name, await measure_capacity(host, limits, LedgerState()))

@@ -18,6 +18,7 @@ from stagewise.transport.identity import Credentials
 from stagewise.transport.link import Link, LinkProfile
 from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
 from stagewise.transport.tls import TlsNetwork
+from stagewise.transport.tls_socket import MIN_THREADED_BYTES
 
 # Long calls, such as the encoding of a snapshot, must leave threads for the others.
 _MIN_THREAD_COUNT = 4
@@ -29,10 +30,16 @@ _M_ARENA_MAX = -8
 class SystemHost:
     """Real sockets, files, threads and randomness."""
 
-    def __init__(self, directory: Path, identity: Credentials | bytes, link: Link | None) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        identity: Credentials | bytes,
+        link: Link | None,
+        uses_tls_threads: bool = False,
+    ) -> None:
         self.link = link
         """`link.set_profile` changes the rates and the delay while the node runs."""
-        self.network = TlsNetwork(identity, link)
+        self.network = TlsNetwork(identity, link, uses_tls_threads)
         self.disk = SystemDisk(directory)
         self.random = random.SystemRandom()
         # Threads beyond the cores add no speed, and each one has its own temporary arrays.
@@ -54,12 +61,20 @@ class SystemHost:
 
 
 def create_host(
-    directory: Path, identity: Credentials | bytes, link: LinkProfile | None = None
+    directory: Path,
+    identity: Credentials | bytes,
+    link: LinkProfile | None = None,
+    frame_size: int = 0,
 ) -> SystemHost:
-    """Create a host. `identity` is a trusted node's credentials or the authority's certificate."""
+    """Create a host. `identity` is a trusted node's credentials or the authority's certificate.
+
+    `frame_size` is the usual size of the frames of a node that serves many workers.
+    """
     if isinstance(identity, Credentials):
         _retain_freed_memory()
-    return SystemHost(directory, identity, None if link is None else Link(link, time.perf_counter))
+    if link is not None:  # It cuts frames into short slices.
+        return SystemHost(directory, identity, Link(link, time.perf_counter))
+    return SystemHost(directory, identity, None, frame_size >= 2 * MIN_THREADED_BYTES)
 
 
 def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:

@@ -16,7 +16,7 @@ import sys
 import tempfile
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import cast
 
@@ -29,6 +29,7 @@ from stagewise.transport.link import ClosedTransport, Link, ShapedStream
 from stagewise.transport.peers import parse_address
 from stagewise.transport.resolver import resolve_host
 from stagewise.transport.server_sockets import create_server_sockets
+from stagewise.transport.tls_socket import RECORD_BYTES, FrameProtocol, TlsTransport, run_handshake
 from stagewise.transport.token_bucket import TokenBucket
 from stagewise.transport.traffic import PROCESS_TRAFFIC
 
@@ -45,7 +46,6 @@ _NEXT_ADDRESS_DELAY_SECONDS = 0.25
 _BURST_GAP_SECONDS = 100e-6
 # OpenSSL keeps a buffer as large as the largest write. This size also stays in the CPU's cache.
 _WRITE_BYTES = 256 * 1024
-_RECORD_BYTES = 16 * 1024
 # Filling a buffer ends a read, which costs more than copying a shorter rest of a frame.
 _MIN_DIRECT_READ_BYTES = 64 * 1024
 # Bounds the time for which one connection's encryption occupies the event loop.
@@ -84,7 +84,7 @@ def _create_key_file() -> Iterator[Path]:
             yield Path(directory, "node.pem")
 
 
-class _Channel(asyncio.BufferedProtocol):
+class _Channel(FrameProtocol):
     """Joins a TLS transport to a `Connection`, through the node's link if it has one."""
 
     def __init__(
@@ -109,7 +109,8 @@ class _Channel(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        certificate = transport.get_extra_info("peercert")
+        session = transport.get_extra_info("ssl_object")
+        certificate = session.getpeercert()
         peer_name = certificate["subjectAltName"][0][1] if certificate else None
         if self._link is not None:
             self._shaped_stream = ShapedStream(
@@ -118,7 +119,7 @@ class _Channel(asyncio.BufferedProtocol):
         # The event loop's clock may have a resolution of 1 ms, too coarse for a rate estimate.
         self.connection = Connection(self._shaped_stream or self, peer_name, time.perf_counter)
         self.connection.set_pacing_rate = self._set_pacing_rate
-        if transport.get_extra_info("ssl_object").selected_alpn_protocol() != _PROTOCOL_NAME:
+        if session.selected_alpn_protocol() != _PROTOCOL_NAME:
             self.connection.close(f"incompatible versions: one side requires {_PROTOCOL_NAME}")
         elif self._accept is not None:
             self._accept(self.connection)
@@ -127,9 +128,11 @@ class _Channel(asyncio.BufferedProtocol):
         """Decrypt into the incomplete frame, or into new memory, which messages may retain."""
         assert self.connection is not None
         self._read_buffer = self.connection.get_receive_buffer()
-        if self._shaped_stream is not None or len(self._read_buffer) < _MIN_DIRECT_READ_BYTES:
+        is_long = len(self._read_buffer) >= _MIN_DIRECT_READ_BYTES
+        self.is_buffer_in_frame = is_long and self._shaped_stream is None
+        if not self.is_buffer_in_frame:
             # `size_hint` excludes the start of a record that OpenSSL has already consumed.
-            self._read_buffer = memoryview(bytearray(size_hint + _RECORD_BYTES))
+            self._read_buffer = memoryview(bytearray(size_hint + RECORD_BYTES))
         return self._read_buffer
 
     def buffer_updated(self, byte_count: int) -> None:
@@ -238,13 +241,13 @@ class TlsListener:
         self,
         address: str,
         servers: list[socket.socket],
-        context: ssl.SSLContext,
+        start_tls: Callable[[socket.socket, _Channel], Coroutine[None, None, None]],
         link: Link | None,
         accept: Callable[[Connection], None],
     ) -> None:
         self.address = f"{address.rpartition(':')[0]}:{servers[0].getsockname()[1]}"
         self.max_anonymous_count = min(MAX_ANONYMOUS_CONNECTIONS, raise_open_file_limit() // 2)
-        self._context = context
+        self._start_tls = start_tls
         self._link = link
         self._accept = accept
         self._loop = asyncio.get_running_loop()
@@ -285,14 +288,8 @@ class TlsListener:
 
     def _start_handshake(self, accepted: socket.socket, source: str) -> None:
         channel = _Channel(self._link, self._accept, self._release_channel)
-        handshake = self._loop.connect_accepted_socket(
-            lambda: channel,
-            accepted,
-            ssl=self._context,
-            ssl_handshake_timeout=CONNECT_TIMEOUT_SECONDS,
-        )
         self._anonymous_sources[channel] = source
-        self._channels[channel] = task = asyncio.create_task(handshake)
+        self._channels[channel] = task = asyncio.create_task(self._start_tls(accepted, channel))
         task.add_done_callback(functools.partial(self._finish_handshake, channel))
 
     def _finish_handshake(self, channel: _Channel, task: asyncio.Task[object]) -> None:
@@ -334,7 +331,12 @@ class TlsListener:
 class TlsNetwork:
     """Dials and listens with one identity."""
 
-    def __init__(self, identity: Credentials | bytes, link: Link | None) -> None:
+    def __init__(
+        self, identity: Credentials | bytes, link: Link | None, uses_threads: bool = False
+    ) -> None:
+        """With `uses_threads`, a large frame costs the event loop an eighth, and a short one a
+        fifth more. See journal/tls-threads.md."""
+        self._uses_threads = uses_threads
         self._identity = identity
         self._link = link
         self._client_context = create_tls_context(identity, is_server=False)
@@ -344,19 +346,16 @@ class TlsNetwork:
             raise ValueError("only a node with credentials can listen")
         context = create_tls_context(self._identity, is_server=True)
         servers = create_server_sockets(await resolve_host(*parse_address(address)))
-        return TlsListener(address, servers, context, self._link, accept)
+        start_tls = functools.partial(self._start_tls, context, None)
+        return TlsListener(address, servers, start_tls, self._link, accept)
 
     async def connect(self, address: str, peer_name: str) -> Connection:
         channel = _Channel(self._link)
         try:
             host, port = parse_address(address)
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                await asyncio.get_running_loop().create_connection(
-                    lambda: channel,
-                    sock=await _connect_socket(host, port),
-                    ssl=self._client_context,
-                    server_hostname=peer_name,
-                )
+                tcp_socket = await _connect_socket(host, port)
+                await self._start_tls(self._client_context, peer_name, tcp_socket, channel)
         except (OSError, ValueError) as error:
             cause = str(error) or type(error).__name__
             if isinstance(error, ssl.SSLCertVerificationError):
@@ -368,6 +367,25 @@ class TlsNetwork:
             raise ConnectionError(f"cannot connect to {peer_name} at {address}: {cause}") from None
         assert channel.connection is not None
         return channel.connection
+
+    async def _start_tls(
+        self,
+        context: ssl.SSLContext,
+        server_name: str | None,
+        tcp_socket: socket.socket,
+        channel: _Channel,
+    ) -> None:
+        """`server_name` is None on the server's side."""
+        loop = asyncio.get_running_loop()
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            if self._uses_threads:
+                TlsTransport(await run_handshake(tcp_socket, context, server_name), channel)
+            elif server_name is None:
+                await loop.connect_accepted_socket(lambda: channel, tcp_socket, ssl=context)
+            else:
+                await loop.create_connection(
+                    lambda: channel, sock=tcp_socket, ssl=context, server_hostname=server_name
+                )
 
 
 async def _connect_socket(host: str, port: int) -> socket.socket:
