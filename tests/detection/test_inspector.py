@@ -11,7 +11,7 @@ import torch
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.detection.detector import StageDetector
-from stagewise.detection.hand_offs.baseline import Statistics
+from stagewise.detection.hand_offs.baseline import Statistics, update_statistics
 from stagewise.detection.hand_offs.cohort import compute_statistics
 from stagewise.detection.hand_offs.features import compute_widenings
 from stagewise.detection.hand_offs.losses import LossFeature, compute_loss_widenings
@@ -161,16 +161,32 @@ def test_saturated_losses_are_not_compared_with_the_baseline():
     # The features of an honest run on memorized data, at the end of a loss spike.
     centers = np.array([0.55, 15.45, 15.39, 0.91, 61, 3.39], np.float32)
     features = np.array([[0.16, 15.11, 15.11, 0.91, 61, 3.4]], np.float32)
-    assert np.isinf(compute_loss_widenings(features, centers)).all()
+    assert np.isinf(compute_loss_widenings(features, Statistics(centers, 0 * centers))).all()
     centers[LossFeature.NORMALIZER] += 1
-    assert np.isfinite(compute_loss_widenings(features, centers)).all()
+    assert np.isfinite(compute_loss_widenings(features, Statistics(centers, 0 * centers))).all()
+
+
+def test_inputs_between_two_unlike_cohorts_give_no_loss_violation():
+    # The medians of an honest run before a change of its data, at the change, and one step later.
+    before, changed, after = np.float32(
+        [
+            [0.81, 5.58, -0.01, -1.07, 30.4, 0.96],
+            [0.60, 5.22, -0.46, -0.50, 23.8, 1.13],
+            [-0.13, 5.13, -0.28, -0.89, 23.0, 1.00],
+        ]
+    )
+    baseline = update_statistics(Statistics(before, 0 * before), Statistics(changed, 0 * changed))
+    features = np.tile(after, (len(WORKER_IDS), 1))
+    widenings = compute_loss_widenings(features, baseline)
+    assert not find_baseline_flags(features, WORKER_IDS, baseline, widenings, LOSS_THRESHOLDS)
 
 
 def test_large_gain_widens_the_slope_threshold_but_not_to_zero():
     # The first row is from an honest first stage on memorized data. The second is a constant.
     centers = np.array([1.26, 1.99, 0.27, 3.94, 0.06, 0.11, -0.43], np.float32)
     features = np.array([[slope, 2, 0.27, 3.66, 0.06, 0.08, -0.41] for slope in (1.89, 0)])
-    baseline, widenings = Statistics(centers, 0 * centers), compute_widenings(features, centers)
+    baseline = Statistics(centers, 0 * centers)
+    widenings = compute_widenings(features, baseline)
     flags = find_baseline_flags(features, [0, 1], baseline, widenings, FIRST_STAGE_THRESHOLDS)
     assert flags.keys() == {1}
 

@@ -28,6 +28,13 @@ class Statistics(msgspec.Struct, frozen=True, array_like=True):
     spreads: np.ndarray
     """The mean absolute deviation, or the recent movement of the center if that is larger."""
 
+    def measure_shifts(self, features: np.ndarray) -> np.ndarray:
+        """Return the distances of `features` from the results that the centers average.
+
+        After a jump, a center lies between unlike cohorts, and a row near it resembles neither.
+        """
+        return np.maximum(np.abs(features - self.centers), DECAY * self.spreads)
+
 
 class Baseline(msgspec.Struct, frozen=True):
     """The running averages of one direction of a stage."""

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numba import float32, float64, types
 
-from stagewise.detection.hand_offs.baseline import Predictor
+from stagewise.detection.hand_offs.baseline import Predictor, Statistics
 from stagewise.detection.hand_offs.linear_algebra import (
     VECTOR_MATH,
     Batch,
@@ -106,12 +106,13 @@ def find_rescaling(features: np.ndarray, centers: np.ndarray) -> float | None:
     return math.copysign(math.exp(log_ratio), slope)
 
 
-def compute_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
-    """Return how noisy, repetitive or unlike the baseline's `centers` each result's input is."""
+def compute_widenings(features: np.ndarray, baseline: Statistics) -> np.ndarray:
+    """Return how noisy, repetitive or unlike the `baseline` each result's input is."""
+    centers = baseline.centers
     if centers[Feature.GAIN] > MAX_BASELINE_GAIN:
         return np.full(len(features), np.inf)
     maxima = np.maximum(features, centers)
-    shifts = np.abs(features[:, Feature.INPUT_SIZE] - centers[Feature.INPUT_SIZE])
+    shifts = baseline.measure_shifts(features)[:, Feature.INPUT_SIZE]
     # The update hides the reference gradually, as the gain approaches its limit.
     excess_gain = max(0, centers[Feature.GAIN] - MAX_BASELINE_GAIN / 2)
     return (

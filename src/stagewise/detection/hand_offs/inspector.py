@@ -158,7 +158,7 @@ class Inspector:
         if statistics is not None and weight_change < 1:
             is_loss = self._layout.is_last and is_forward
             compute = compute_loss_widenings if is_loss else compute_widenings
-            widenings = weight_change + compute(features, statistics.centers)
+            widenings = weight_change + compute(features, statistics)
             row_flags |= find_baseline_flags(
                 features, worker_ids, statistics, widenings, thresholds
             )

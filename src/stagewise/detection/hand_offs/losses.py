@@ -11,6 +11,7 @@ from enum import IntEnum
 import numpy as np
 
 from stagewise.config import ModelConfig
+from stagewise.detection.hand_offs.baseline import Statistics
 from stagewise.detection.hand_offs.features import ENERGY_EPSILON
 
 ROUNDING_VARIANCE = 1e-4
@@ -73,12 +74,13 @@ def find_impossible_losses(
     return is_out_of_range | (is_constant & (np.ptp(alignments, axis=1) > 0.1))
 
 
-def compute_loss_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
-    """Return how repetitive or unlike the baseline's `centers` each input and its labels are."""
+def compute_loss_widenings(features: np.ndarray, baseline: Statistics) -> np.ndarray:
+    """Return how repetitive or unlike the `baseline` each input and its labels are."""
+    centers = baseline.centers
     mean_loss = centers[LossFeature.NORMALIZER] - centers[LossFeature.MEAN_ALIGNMENT]
     if centers[LossFeature.CORRELATION] < MIN_BASELINE_CORRELATION or mean_loss < MIN_BASELINE_LOSS:
         return np.full(len(features), np.inf)
-    shifts = np.abs(features - centers)
+    shifts = baseline.measure_shifts(features)
     distances = (
         shifts[:, LossFeature.MEAN_ALIGNMENT] / np.exp(centers[LossFeature.ALIGNMENT_DEVIATION])
         + shifts[:, LossFeature.ALIGNMENT_DEVIATION]
