@@ -78,9 +78,6 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Seen with hash audits, without a test yet
 
-- With `scheduling.rebalance_seconds = 3`, a restart of all processes moved two honest workers out of a stage of four and a second attacker in.
-  The two outvoted the remaining honest worker, and the dispute then stalled the run, because it triggers no move. Workers with two strikes, as those had, now outvote nobody.
-- At a loss above 2,800, honest workers failed the known losses, and the stall's cause suggested evictions. Nobody got a strike.
 - Each CPU worker sizes its cache of prepared weights from the machine's free memory, so several on one machine can overcommit it.
 - The first step of a 7B stage reports a stall of the storage while Muon runs. Two of five honest 7B workers on shared cores were late once.
 - One gross attacker on the slowest link lasted 24 attempts at 8 steps in flight, in one of 163 random harness runs.

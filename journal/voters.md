@@ -35,6 +35,41 @@ While the full list has a quorum, an earlier one votes only if a hostile tenth c
 That separates the two tests in `test_newcomers.py`: 3 live workers of 9 use their own list, and 7 of 12 do not. With 18 connected workers, 4 hostile
 ones among the 7 members would decide disputes. That is the stronger assumption.
 
+## Every worker votes
+
+The rule above let one list *replace* the stage's voters. A model reviewer showed the consequence: two hostile initial members of 20 committed forgeries,
+and evicted four honest workers that were live and contradicted them. Colluders could also open the fallback themselves, by going offline.
+And two attackers that remained of a crowd kept the full list voting, in which six honest workers lacked the seventh vote.
+
+A list now only *adds* quorums, so it can no longer cost liveness, and nothing has to choose between the lists. A short list's quorum must also be a majority of the
+live workers, and leave at most a tenth of the members outside it. That tenth is what P9 obliges us to overrule. For more dissent, a stall is the right answer.
+
+The table has the chance that the colluders are a quorum without an honest rival, if they choose how many of them are live. The stage has grown to 30, and each value is from 1,000 draws.
+
+| Initial members, hostile members | Honest and live: 0 | 2 | 4 | 8 |
+|---|--:|--:|--:|--:|
+| 2, 3: before; now | 1.3; 1.3% | 0.5; 0.7% | 0.8%; 0 | 0.5%; 0 |
+| 2, 8 | 9.3; 9.3% | 11.6; 12.3% | 11.6%; 0 | 6.8%; 0 |
+| 5, 8 | 1.4; 1.4% | 4.4; 4.5% | 5.4%; 0 | 0.3%; 0 |
+| 10, 8 | 0; 0 | 0.1; 0.1% | 0.7%; 0 | 0; 0 |
+
+| Also considered | Why not |
+|---|---|
+| Live non-voters raise the list's threshold, but still have no vote | Two initial workers and two that remain of a crowd stall although all agree |
+| One count, so high that any such set has the list's quorum | One attacker that remains blocks two initial workers. That count now only sets the number of auditors |
+| The majority for long lists too | By calculation, 30 workers after a crowd would need 9 auditors in place of 4 |
+| Lists by attendance in place of arrival, for workers that join after a crowd | Colluders never sleep, so they would be the first |
+
+The first version counted colluders that returned during the attempt, although they had not raised its threshold. A seeded test found that at once.
+
+The members that remain after moves are a list only if they are fewer than the full quorum. Otherwise their stall ends when they return.
+
+## A dispute asks for a worker
+
+A stage whose live workers cannot decide a dispute had enough of them for the planner, and stalled for good. After a refused attempt, it now
+reports that it needs one more worker than have voted. In the test, a stage of three with one absent worker and one forger went from 100 refusals in a row to an eviction.
+Colluders can provoke such moves, within the budget that already bounds faked stalls.
+
 ## Highest attendance in place of replacement
 
 Each member stores the highest attendance among itself and the earlier members. A removal limits each value to its predecessor's plus one.

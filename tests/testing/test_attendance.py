@@ -56,3 +56,17 @@ def test_colluders_that_remain_of_a_crowd_commit_nothing_and_are_evicted():
             worker.machine.start_process()
         assert_commits(harness, step_count=30)
         assert harness.totals.state.evictions.keys() == get_worker_ids(harness, crowd[:5])
+
+
+def test_p9_undecided_dispute_moves_workers_to_its_stage():
+    """The attacker contradicts the only other live worker of its stage."""
+    overrides = ("model.stage_count=4", "model.layer_count=4", "training.microbatch_count=8")
+    with create_harness(
+        *overrides, "local.workers_per_stage=3", "local.pin_workers=false"
+    ) as harness:
+        harness.run_steps(2)
+        absent, attacker, _ = harness.cluster.list_workers(0)
+        kill_workers([absent])
+        attacker.start_attack(parse_attack_spec("drift,size=0.005,reviewer=attack"), {})
+        assert_commits(harness, step_count=12)
+        assert harness.totals.state.evictions.keys() == get_worker_ids(harness, [attacker])

@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.testing.harness.run import StallError
 from tests.testing.harness_runs import create_harness
@@ -17,9 +15,8 @@ def start_collusion(workers):
         worker.start_attack(parse_attack_spec("upload_poisoning,reviewer=attack"), exchange)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier list is hostile")
 def test_hostile_initial_members_commit_no_forgery_and_evict_nobody():
-    """The two initial members are the only voters, and outvote the four honest live workers."""
+    """The two initial members are an earlier list, and four honest workers are live."""
     with create_harness(*ONE_STAGE, "local.workers_per_stage=2") as harness:
         harness.run_steps(2)
         kill_workers(add_crowd(harness, 18, required_count=7)[:-4])
@@ -30,9 +27,8 @@ def test_hostile_initial_members_commit_no_forgery_and_evict_nobody():
         assert_no_damage(harness)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the full list keeps voting")
 def test_hostile_tenth_that_remains_of_a_crowd_does_not_stall_the_stage():
-    """The 6 honest workers could commit as an earlier list, but 8 live workers need 7 votes."""
+    """The 8 live workers need 7 votes, but the 6 honest ones are an earlier list."""
     with create_harness(*ONE_STAGE, "local.workers_per_stage=6") as harness:
         harness.run_steps(2)
         crowd = add_crowd(harness, 14, required_count=7)

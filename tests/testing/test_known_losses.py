@@ -6,7 +6,8 @@ import pytest
 
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.hand_offs.known_answers import TOKEN_MAGNITUDE
-from stagewise.protocol.status import EvictWorker
+from stagewise.protocol.status import DIVERGENCE_PREFIX, EvictWorker
+from stagewise.verifier.attempt import known_answers
 from stagewise.verifier.attempt.known_answers import KNOWN_MICROBATCH
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.stage import Stage
@@ -57,6 +58,16 @@ def test_p3_no_commit_relies_on_the_known_losses_of_an_evicted_worker(monkeypatc
         harness.run_until(lambda: requests)
         harness.call_coordinator(EvictWorker(answering_ids[0], "a test"))
         assert not harness.run_attempt()
+
+
+def test_p9_wrong_losses_on_which_all_workers_agree_are_reported_as_divergence(monkeypatch):
+    """Huge weights falsify the expectation that the layers' updates vanish."""
+    with create_harness("training.microbatch_count=8") as harness:
+        harness.run_steps(2)
+        monkeypatch.setattr(known_answers, "are_known_losses_right", lambda *arguments: False)
+        harness.run_steps(10, max_refusal_count=6)
+        assert harness.get_status().stalls[0].cause.startswith(DIVERGENCE_PREFIX)
+    assert not harness.totals.strike_counts
 
 
 class FaultInOneTask:

@@ -50,7 +50,7 @@ class Stage:
 
     def can_commit(self, live_ids):
         quorum = self.select_quorum(live_ids)
-        return quorum.count_voters(live_ids) >= quorum.required_count
+        return quorum.count_votes(live_ids) >= quorum.required_count
 
 
 @pytest.mark.parametrize("member_count", [2, 3, 30, 128])
@@ -107,17 +107,37 @@ def test_any_12_of_30_workers_commit_before_and_after_a_crowd(initial_count):
         stage.add_workers_singly(worker_count)
         for _ in range(200):
             quorum = stage.select_quorum(live_ids := generator.sample(range(30), 12))
-            assert quorum.count_voters(live_ids) > quorum.size == quorum.required_count
-            assert quorum.count_voters(live_ids) >= 11
+            assert quorum.count_votes(live_ids) > quorum.size == quorum.required_count
+            assert quorum.count_votes(live_ids) >= 11
     assert stage.select_quorum(range(30))[1:3] == (11, 11)
 
 
-def test_colluders_that_remain_of_a_crowd_have_no_vote():
+def test_colluders_that_remain_of_a_crowd_are_no_quorum():
     stage, colluder_ids = Stage(9), range(9, 16)
     stage.commit_steps(range(60))
     quorum = stage.select_quorum(range(16))
-    assert stage.can_commit(range(16)) and not quorum.count_voters(colluder_ids)
+    assert (
+        stage.can_commit(range(16)) and quorum.count_votes([0, 1, 2, *colluder_ids]) < quorum.size
+    )
     assert not stage.can_commit([0, 1, 2, *colluder_ids])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_p7_hostile_third_is_no_quorum_while_over_a_tenth_is_honest_and_live(seed):
+    """The colluders joined first, and any number of them is live."""
+    stage, generator = Stage(2), random.Random(seed)
+    stage.add_workers_singly(30)
+    honest_ids = generator.sample(range(10, 30), generator.randint(4, 12))
+    for count in range(11):
+        quorum = stage.select_quorum([*range(count), *honest_ids])
+        assert quorum.count_votes(range(10)) < min(quorum.size, quorum.required_count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="honest ones must continue")
+def test_hostile_initial_members_alone_are_no_quorum():
+    stage = Stage(2)
+    stage.commit_steps(range(20), 20)
+    assert not stage.can_commit(range(2))
 
 
 def test_crowd_is_forgotten_before_the_earlier_list_expires():
@@ -134,8 +154,16 @@ def test_short_earlier_list_needs_a_majority_and_two_thirds_of_its_members():
     stage = Stage(5)
     stage.commit_steps(range(30))
     assert not stage.can_commit(range(3))
-    assert stage.select_quorum(range(4))[:3] == (5, 3, 3)
-    assert stage.select_quorum(range(11))[:3] == (30, 11, 11)
+    assert stage.select_quorum(range(4))[1:3] == (3, 3)
+    assert stage.select_quorum(range(11)).count_votes(range(7)) == 7
+    assert stage.select_quorum(range(14))[:3] == (30, 11, 11)
+
+
+def test_short_earlier_list_commits_with_the_rest_of_a_crowd():
+    stage = Stage(2)
+    stage.commit_steps(range(100))
+    quorum = stage.select_quorum(range(12))
+    assert quorum.count_votes(range(7)) >= quorum.size > quorum.count_votes(range(1, 12))
 
 
 def test_moved_worker_is_a_member_until_a_newcomer_replaces_it():
@@ -146,7 +174,6 @@ def test_moved_worker_is_a_member_until_a_newcomer_replaces_it():
         assert stage.select_quorum(live_ids)[:3] == (30, 11, 11)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remaining members are a list")
 def test_hostile_third_is_no_quorum_after_moves():
     stage = Stage()
     stage.move_workers(range(12, 30))
@@ -159,7 +186,7 @@ def test_guest_has_no_vote_and_lowers_no_quorum():
     stage.ledger.apply(Rebalance((WorkerMove(0, 0, b"", 1), WorkerMove(120, 0, b"", 1))))
     stage.commit_steps(live_ids := [*range(30), 120])
     quorum = stage.select_quorum(live_ids)
-    assert quorum.member_count == 30 and not quorum.count_voters([0, 120])
+    assert quorum.member_count == 30 and not quorum.count_votes([0, 120])
 
 
 def test_guest_has_no_vote_in_an_earlier_list():
@@ -220,7 +247,7 @@ def test_eviction_of_all_absent_workers_ends_a_stall_after_moves(has_turnover):
     stage.commit_steps(range(max(15, last_id - 30), last_id))
     assert not stage.can_commit(live_ids := range(last_id - 5, last_id))
     stage.evict_workers(range(15, last_id - 5))
-    assert stage.can_commit(live_ids) and stage.select_quorum(live_ids).member_count == 5
+    assert stage.can_commit(live_ids) and stage.select_quorum(live_ids)[1:3] == (3, 3)
 
 
 @pytest.mark.parametrize(

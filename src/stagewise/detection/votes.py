@@ -8,7 +8,7 @@ workers from strikes. A quorum blames nobody if it has a rival. And *violators*,
 own results the statistics reject, do not count toward a quorum that blames.
 """
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Container, Mapping
 from typing import NamedTuple
 
@@ -70,30 +70,30 @@ class Vote(NamedTuple):
             is_contested = self.is_disputed or self.is_violation
             return Decision(self._is_repeated_on_trust and not is_contested)
         if not self.is_disputed:
-            has_quorum = quorum.count_voters(digests) >= quorum.required_count
+            has_quorum = quorum.count_votes(digests) >= quorum.required_count
             return Decision(has_quorum or self.count_missing_digests() <= 0)
         claim = digests.get(self.claimant_id)
         supporter_ids = {key for key, item in digests.items() if item == claim}
         opponent_ids = digests.keys() - supporter_ids
-        supporter_count = quorum.count_voters(supporter_ids)
-        is_supported = supporter_count >= max(quorum.size, quorum.required_count)
+        is_supported = quorum.count_votes(supporter_ids) >= max(quorum.size, quorum.required_count)
         digest, count, rival_count = self._rank_credible_digests()
         # In a stage of two, a violation replaces the second opponent.
-        is_pair = quorum.member_count <= quorum.count_voters(digests) == len(digests) == 2
+        is_pair = quorum.member_count <= quorum.count_votes(digests) == len(digests) == 2
         count += self.is_violation and count == 1 and is_pair
         if count >= quorum.size > rival_count:
             outvoted_ids = frozenset(key for key, item in digests.items() if item != digest)
             return Decision(is_supported and digest == claim, outvoted_ids)
-        return Decision(is_supported and supporter_count > len(opponent_ids))
+        is_majority = sum(map(quorum.is_voter, supporter_ids)) > len(opponent_ids)
+        return Decision(is_supported and is_majority)
 
     def _rank_credible_digests(self) -> tuple[bytes | None, int, int]:
-        """Return the most frequent digest that can blame, its count, and the next highest count."""
+        """Return the digest with the most votes that can blame, its votes, and the next highest."""
         violation = self.digests.get(self.claimant_id) if self.is_violation else None
-        counts = Counter(
-            digest
-            for worker_id, digest in self.digests.items()
-            if worker_id not in self.violator_ids and digest != violation
-            if self.quorum.is_voter(worker_id)
-        )
-        (digest, count), (_, rival_count), *_ = *counts.most_common(2), (None, 0), (None, 0)
+        senders = defaultdict[bytes | None, list[int]](list)
+        for worker_id, item in self.digests.items():
+            if worker_id not in self.violator_ids and item != violation:
+                senders[item].append(worker_id)
+        counts = [(key, self.quorum.count_votes(ids)) for key, ids in senders.items()]
+        counts.sort(key=lambda item: -item[1])
+        (digest, count), (_, rival_count), *_ = *counts, (None, 0), (None, 0)
         return digest, count, rival_count

@@ -11,7 +11,7 @@ from stagewise.detection.membership import (
     record_attendance,
     remove_members,
 )
-from stagewise.detection.quorum import Quorum, compute_quorum, select_quorum
+from stagewise.detection.quorum import Quorum, add_earlier_lists, compute_quorum
 from stagewise.storage.ledger_state import LedgerState
 
 
@@ -57,10 +57,9 @@ class StageMembers:
         counts = count_members(members), len(connected_ids & assigned_ids)
         full = compute_quorum(*counts, self._config)._replace(voter_ids=assigned_ids)
         moved_ids = {member.worker_id for member in members} - assigned_ids
-        quorum = select_quorum(full, members, moved_ids, live_ids & assigned_ids, self._config)
-        quorum = quorum._replace(voter_ids=frozenset(filter(quorum.is_voter, assigned_ids)))
+        quorum = add_earlier_lists(full, members, moved_ids, live_ids & assigned_ids, self._config)
         trusted_ids = (self.trusted_ids & live_ids) - suspended_ids
-        if trusted_ids and quorum.count_voters(live_ids) < quorum.required_count:
+        if trusted_ids and quorum.count_votes(live_ids) < quorum.required_count:
             return quorum._replace(
                 size=quorum.required_count, required_count=1, trusted_ids=trusted_ids
             )

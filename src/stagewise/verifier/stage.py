@@ -60,6 +60,8 @@ class Stage:
         self._confirmed_detector = self._stored_detector = detector_blob
         self._attempts: dict[AttemptId, OpenAttempt] = {}
         self._prepared: StateUpdate | None = None
+        self._undecided_count = 0
+        """Of the refused attempts since the last step. One more worker may decide the dispute."""
         self.state = state
         self.workers = StageWorkers(host, config, self._codecs, state, detector)
 
@@ -131,6 +133,7 @@ class Stage:
         problem = None
         if (attempt := self._attempts.get(request.attempt)) is not None:
             problem = await attempt.find_problem(set(request.tainted))
+            self._undecided_count = max(self._undecided_count, attempt.auditors.undecided_count)
         self.workers.pool.violators.record_refusal(request.attempt.number, request.tainted)
         self.workers.allow_settling()
         detector_state = self._update_detector(attempt, request.clean)
@@ -146,7 +149,7 @@ class Stage:
         if not is_same_version(self.state, stored):
             if prepared is None or not is_same_version(prepared.state, stored):
                 return False
-            self.state, self._prepared = prepared.state, None
+            self.state, self._prepared, self._undecided_count = prepared.state, None, 0
             self.workers.publish_step(self.state, prepared.replica_delta)
         if ledger.detectors[stage_index] not in (self._confirmed_detector, self._stored_detector):
             return False
@@ -178,11 +181,12 @@ class Stage:
             enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
             cause = workers.find_stall_cause(enrolled_count, self._compute_start_count(ledger))
         quorum = workers.pool.quorum
+        required_count = quorum.size if quorum.trusted_ids else quorum.required_count
         return StageReport(
             cause,
             workers.report_workers(),
             is_loaded=True,
-            required_worker_count=quorum.size if quorum.trusted_ids else quorum.required_count,
+            required_worker_count=max(required_count, self._undecided_count + 1),
             download=workers.feed.get_download_blob(),
         )
 
@@ -207,7 +211,7 @@ class Stage:
     def _describe_changed_voters(self, attempt: OpenAttempt, ledger: LedgerState) -> Voters | None:
         quorum, stage_index = attempt.reduction.auditors.quorum, self._layout.stage_index
         worker_ids = filter(quorum.is_voter, sorted(ledger.list_assigned_workers(stage_index)))
-        voters = Voters(tuple(worker_ids), quorum.required_count)
+        voters = Voters(tuple(worker_ids), quorum.min_voter_count)
         if quorum.trusted_ids:
             voters = Voters(tuple(sorted(quorum.trusted_ids)), 1, are_trusted=True)
         return None if voters == ledger.voters.get(stage_index) else voters

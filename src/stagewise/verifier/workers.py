@@ -182,7 +182,7 @@ class StageWorkers:
         ready_ids = _list_ready_workers(self.pool.list_live_links(replica_hash))
         if not self.pool.selection.links:
             return NO_WORKER_CAUSE
-        if self.pool.quorum.count_voters(ready_ids) < self.pool.quorum.required_count:
+        if self.pool.quorum.count_votes(ready_ids) < self.pool.quorum.required_count:
             return self.pool.quorum.describe_shortage(ready_ids, "are live")
         return None
 

@@ -15,7 +15,7 @@ from stagewise.detection.hand_offs.known_answers import (
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.detection.worker_states import State
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.status import REPAIR_ADVICE
+from stagewise.protocol.status import DIVERGENCE_PREFIX, REPAIR_ADVICE
 from stagewise.protocol.trusted import Direction
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.verifier.attempt.inspection import Inspection
@@ -64,6 +64,8 @@ class KnownLosses:
             for worker_id in self._wrong_ids:  # Otherwise they could refuse attempts at no cost.
                 self._tasks.pool.add_failure(worker_id)
             cause = "no contributor returned the right losses for a test input"
+            if self._wrong_ids and self._auditors.problem is None:
+                cause = f"{DIVERGENCE_PREFIX}{cause}, and the workers agree"
             raise RequestError("stalled", f"{cause}. {REPAIR_ADVICE}")
 
     async def _ask_workers(self) -> None:

@@ -161,7 +161,7 @@ class Reduction:
         contributor_ids = {check.link.worker_id for check in accepted}
         if len(contributor_ids) == 1 or self._tasks.pool.config.verification.audit_fraction < 1:
             worker_ids |= contributor_ids
-        missing_count = auditors.quorum.required_count - auditors.quorum.count_voters(worker_ids)
+        missing_count = auditors.quorum.required_count - auditors.quorum.count_votes(worker_ids)
         if missing_count <= 0:
             return False
         mean_size = len(self.admitted) // len(accepted)

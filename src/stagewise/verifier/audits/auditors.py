@@ -37,6 +37,8 @@ class Auditors:
         """The workers with a refuted hand-off. None of their claims is confirmed."""
         self.problem: str | None = None
         """Why a claim was not confirmed."""
+        self.undecided_count = 0
+        """The most voters that have left a dispute undecided."""
 
     def count_routine_auditors(self) -> int:
         """Attackers can keep honest workers out of the draw, by failures or by slow links."""
@@ -131,6 +133,7 @@ class Auditors:
         elif claim.worker_id in outvoted_ids:
             self.refute_claim(claim, name, "that of a quorum of workers")
         elif vote.is_disputed:
+            self.undecided_count = max(self.undecided_count, len(vote.digests))
             self.problem = (
                 f"workers disagree on the {name} of worker {claim.worker_id}, and no quorum "
                 f"decides it. {REPAIR_ADVICE}"

@@ -143,11 +143,14 @@ class WorkerPool:
 
     def can_replace(self, link: WorkerLink, is_unresponsive: bool = False) -> bool:
         """If most workers are late, the deadline is wrong, and reassigning would only add load."""
-        spare_count = sum(peer is not link and not peer.is_overdue for peer in self.links.values())
+        spare_ids = [
+            key for key, peer in self.links.items() if peer is not link and not peer.is_overdue
+        ]
         if is_unresponsive:
-            return spare_count > 0
-        min_count = max(len(self.links) / 2, self.quorum.required_count)
-        return spare_count >= min_count and all(
+            return bool(spare_ids)
+        if max(len(spare_ids), self.quorum.count_votes(spare_ids)) < self.quorum.required_count:
+            return False
+        return 2 * len(spare_ids) >= len(self.links) and all(
             2 * (len(active.links) - 1) >= len(active.selection.links)
             for active in self._attempts
             if link in active
