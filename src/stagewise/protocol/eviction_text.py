@@ -33,8 +33,8 @@ def describe_evidence(evidence: Evidence) -> str:
     score_name = "score" if evidence.unix_time is None else "strike count"
     return (
         f"Statistics: check {evidence.check!r}, steps {evidence.first_step} to "
-        f"{evidence.last_step}, {score_name} {evidence.score:.3g} (limit "
-        f"{evidence.threshold:.3g}); {evidence.detail}"
+        f"{evidence.last_step}, {score_name} {evidence.score:.3g} (over "
+        f"{evidence.threshold:.3g} evicts); {evidence.detail}"
     )
 
 
