@@ -70,6 +70,8 @@ def test_held_out_tokens_are_never_trained_on(tmp_path, validation_fraction):
     )
     held_out = first.get_validation_samples(500)
     assert (np.diff(first.get_samples(range(1000))) == 1).all()
+    # A held-out sample can join the remainders of several segments.
+    assert (np.diff(held_out) == 1).mean() > 0.9
     assert set(held_out.flat).isdisjoint(first.get_samples(range(1000)).flat)
     assert (held_out == second.get_validation_samples(500)).all()
 

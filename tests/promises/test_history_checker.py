@@ -454,7 +454,8 @@ def test_only_a_probe_and_its_audits_may_have_older_weights(history):
 
     assert list_reported_names(probe, audit) == []
     hand_off = next(item for item in history.select_events(ResultSent) if item.outputs).outputs[:1]
-    for inputs in (("a", "b"), hand_off):
+    sample = history.get_samples(list(history.timeline.steps[STEP].samples.values()))[:1, :-1]
+    for inputs in (("a", "b"), hand_off, (compute_digest(*encode_tokens(sample)),)):
         assert list_reported_names(replace(probe, forward_inputs=inputs)) == [name]
     for replica_hash in ("uncommitted", get_commit(history, STEP - 6).stages[0].replica_hash):
         assert list_reported_names(replace(probe, replica_hash=replica_hash)) == [name]

@@ -13,6 +13,7 @@ from stagewise.coordinator import health, leader
 from stagewise.coordinator.placement import PlacementPlan
 from stagewise.detection.votes import Decision, Vote
 from stagewise.detection.worker_record import WorkerRecord
+from stagewise.model.executor import StageExecutor
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Commit, Evidence
 from stagewise.protocol.storage import AppendEntries, AppendResult
@@ -38,6 +39,7 @@ from stagewise.verifier.node import Verifier
 from stagewise.verifier.scheduling.strikes import StageStrikes
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import list_observations
+from stagewise.worker.joining import Joiner
 from tests.simulator.attacks import force_attack
 
 pytestmark = pytest.mark.usefixtures("single_thread")
@@ -225,6 +227,13 @@ def learn_from_violations(monkeypatch):
     monkeypatch.setattr(OpenAttempt, "update_baselines", learn_from_all)
 
 
+def scale_every_weight_gradient(monkeypatch):
+    compute = StageExecutor.compute_weight_gradient
+    monkeypatch.setattr(
+        StageExecutor, "compute_weight_gradient", lambda *arguments: 1.1 * compute(*arguments)
+    )
+
+
 def disable_failover(monkeypatch):
     place_stages = leader.place_stages
 
@@ -257,6 +266,7 @@ def ignore_failed_links(monkeypatch):
         (skip_probes, "P4: .* remained for"),
         (announce_pending_strikes, "P8: .* not durable"),
         (learn_from_violations, "P8: a violation enters"),
+        (scale_every_weight_gradient, "P1: .* differs from autograd's"),
         (disable_failover, "progress: expected that .* steps are committed"),
         (ignore_failed_links, "progress: expected that .* steps are committed"),
     ],
@@ -273,6 +283,26 @@ def test_planted_bug_is_caught(monkeypatch, plant_bug, expected):
                 return
             other_violations.append(f"seed {seed}: {violation}")
     pytest.fail(f"no seed reports {expected!r}; other violations: {other_violations}")
+
+
+class RestartSimulation(Simulation):
+    """Restarts all trusted nodes at once."""
+
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(1)
+        for heal in list(map(self.injector.cut_power, self.cluster.trusted_machines)):
+            heal()
+        await self.require_commits(2)
+
+
+def test_workers_that_discard_their_receipts_are_caught(monkeypatch):
+    configs = (create_scenario(random.Random(seed)).config for seed in range(MAX_SEED_COUNT))
+    seed = next(seed for seed, config in enumerate(configs) if not config.cluster.etcd_endpoints)
+    RestartSimulation(seed).run()
+    monkeypatch.setattr(Joiner, "set_receipt", lambda joiner, content: None)
+    with pytest.raises(ViolationError, match="have presented a receipt"):
+        RestartSimulation(seed).run()
 
 
 class DeposedLeaderSimulation(Simulation):

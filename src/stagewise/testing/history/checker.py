@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from stagewise.codecs.tokens import encode_tokens
 from stagewise.protocol.records import OPERATOR_CHECK, AttemptId, Commit, Epoch, Evidence, Refusal
 from stagewise.testing.history.composition import (
     check_composition,
@@ -28,6 +29,7 @@ from stagewise.testing.history.events import (
     StepPrepared,
     TaskReceived,
     WorkersImpaired,
+    compute_digests,
 )
 from stagewise.testing.history.history import History, is_delivery_attack, is_executor_replaced
 from stagewise.testing.history.strikes import check_strike_durability, check_strikes
@@ -87,7 +89,10 @@ def check_served_weights(history: History) -> Iterator[str]:
     Only a probe, which no commit uses, and its audits may have older committed ones.
     """
     timeline = history.timeline
-    hand_offs = {digest for item in history.select_events(ResultSent) for digest in item.outputs}
+    training_inputs = {key for item in history.select_events(ResultSent) for key in item.outputs}
+    for step in timeline.all_steps:
+        samples = history.get_samples(list(step.samples.values()))
+        training_inputs.update(compute_digests(encode_tokens(samples[:, :-1])))
     for attempt, tasks in history.tasks.items():
         if history.get_min_attempt_count(attempt) > timeline.attempt_count:
             yield f"{attempt} has tasks, and the record of an earlier attempt is lost"
@@ -96,7 +101,7 @@ def check_served_weights(history: History) -> Iterator[str]:
             task
             for task in outdated
             if len(task.forward_inputs) == 1
-            and hand_offs.isdisjoint(task.forward_inputs)
+            and training_inputs.isdisjoint(task.forward_inputs)
             and _is_probe(history, task, attempt)
         ]
         operands = {(task.replica_hash, item) for task in probes for item in task.forward_inputs}

@@ -1,4 +1,4 @@
-"""Checks each committed step against one process's passes and the reference optimizer.
+"""Checks each committed step against autograd, one process's passes and the reference optimizer.
 
 The reference starts each step from the previous committed state, so rounding does not accumulate.
 A corrupted tensor, a partly applied microbatch or a wrong divisor all change the first moment.
@@ -25,6 +25,8 @@ from stagewise.training.state import StageState, create_initial_state
 _TOLERANCE = 1e-4
 # Both optimizers normalize the gradient, which amplifies rounding in its small components.
 _WEIGHT_TOLERANCE = 1e-2
+_AUTOGRAD_TOLERANCE = 5e-2
+"""Ten times the largest quantization error of the exact arithmetic in seeds 0 to 23."""
 
 
 def compute_exact_gradients(
@@ -67,12 +69,17 @@ class ReferenceChecker:
         """Check that `states` result from one step over exactly `sample_ids`."""
         del self._versions[commit.attempt.step + 1 :]  # After a rollback.
         self._states = self._versions[-1]
-        replicas = [item.replica.double() for item in self._versions[commit.weight_version]]
+        base_states = self._versions[commit.weight_version]
+        replicas = [item.replica.double().requires_grad_() for item in base_states]
         samples = torch.tensor(self._sampler.get_samples(sample_ids))
         loss = compute_token_losses(self._config.model, replicas, samples).mean()
         gradients = compute_exact_gradients(self._config.model, replicas, samples)
-        for replica, gradient in zip(replicas, gradients, strict=True):
-            replica.grad = gradient.double() / len(samples)
+        for index, autograd in enumerate(torch.autograd.grad(loss, replicas)):
+            replicas[index].grad = gradient = gradients[index].double() / len(samples)
+            # All workers would confirm a bug in their shared passes.
+            if not (error := gradient.dist(autograd) / autograd.norm()) <= _AUTOGRAD_TOLERANCE:
+                detail = f"the gradient of stage {index} differs from autograd's by {error:.2g}"
+                raise ViolationError("P1", f"in {commit.attempt}, {detail}")
         if not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):
             raise ViolationError(
                 "P1", f"{commit.attempt} has loss {commit.loss}, not {loss.item()}"

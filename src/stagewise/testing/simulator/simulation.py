@@ -14,7 +14,7 @@ from blake3 import blake3
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
 from stagewise.protocol.framing import FrameKind, encode_frame
-from stagewise.protocol.records import Commit, Record, Refusal
+from stagewise.protocol.records import Commit, Record, Refusal, Restore
 from stagewise.protocol.status import GetStatus
 from stagewise.protocol.storage import AppendResult
 from stagewise.protocol.worker import Tensors
@@ -37,7 +37,7 @@ logger = logging.getLogger(__name__)
 EPISODE_COUNT = 3
 PROGRESS_TIMEOUT_SECONDS = 120.0
 OPERATOR_DELAY_SECONDS = 30.0
-"""If too few workers have a receipt after a restart, the operator presents one after this time."""
+"""If too few workers can have a receipt after a restart, the operator then presents one."""
 # An attacker may cause 20 refusals before its eviction.
 MAX_ATTEMPTS_WITHOUT_PROGRESS = 40
 STALL_REPORT_SECONDS = 20.0
@@ -361,7 +361,7 @@ class Simulation:
                 OPERATOR_DELAY_SECONDS,
             ):
                 break
-            if MISSING_EVIDENCE_PREFIX in self._describe_stalls():
+            if MISSING_EVIDENCE_PREFIX in self._describe_stalls() and self._are_receipts_missing():
                 self._counts["operator_receipt"] += 1
                 # The oldest possible receipt, so that it hides no bug in the quorum rules.
                 self.cluster.start_operator(GetStatus(EMPTY_POSITION))
@@ -369,6 +369,17 @@ class Simulation:
             raise ViolationError(
                 "progress", f"expected that {description}; {self._describe_stalls()}"
             )
+
+    def _are_receipts_missing(self) -> bool:
+        """Each worker of a commit must have a receipt, until a restore invalidates it."""
+        timeline = self.timeline
+        records = (item for item in timeline.records[::-1] if isinstance(item, Commit | Restore))
+        if not isinstance(commit := next(records, None), Commit):
+            return True
+        ids = {key for stage in commit.stages for key in (*stage.contributors, *stage.auditors)}
+        names = {item.name for item in timeline.identities if item.worker_id in ids}
+        names -= self._get_evicted_names()
+        return 2 * len(names & self._list_impaired_workers()) >= len(names)
 
     def _list_impaired_workers(self) -> frozenset[str]:
         """Return the workers that a fault stops, cuts off, or makes violate the protocol."""
