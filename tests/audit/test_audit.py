@@ -10,7 +10,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from stagewise.cli.contributions import format_ranges
+from stagewise.cli.formatting import format_ranges
 from stagewise.codecs.replica import hash_weights
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger

@@ -242,3 +242,28 @@ def test_badges_have_the_contrast_of_wcag_aa(color_scheme):
                 assert (lighter + 0.05) / (darker + 0.05) >= 4.5, state
 
     asyncio.run(check_page())
+
+
+def test_leaderboard_counts_audits_and_links_to_the_page_of_each_volunteer():
+    auditor = {"accepted_microbatch_count": 0, "audited_microbatch_count": 2_000_000}
+    changes = {
+        1: auditor | {"name": MARKUP, "device": f"RTX 4060 {MARKUP}", "version": "9.8.7"},
+        2: {"accepted_microbatch_count": 2_000_000, "audited_microbatch_count": 0},
+    }
+
+    async def check_page():
+        async with show_statuses([replace_workers(create_status(), changes)], **PHONE) as page:
+            await expect(page.locator("#leaderboard li")).to_have_count(10)
+            links, ranks = page.locator("#leaderboard a"), page.locator("#leaderboard .rank")
+            assert (await links.all_inner_texts())[:3] == ["1", "2", "478"]  # 479 is evicted.
+            assert (await ranks.all_inner_texts())[:3] == ["#1", "#1", "#3"]
+            await expect(page.locator('#volunteers [data-key="1"]')).to_contain_text("9.8.7")
+            await links.first.click()
+            for text in (f"RTX 4060 {MARKUP}, 9.8.7", "Rank1of 431", "Credit2,000,000"):
+                await expect(page.locator("#profile")).to_contain_text(text)
+            await expect(page.locator("img, b")).to_have_count(0)
+            assert await page.evaluate("document.documentElement.scrollWidth") <= 390
+            await page.goto(page.url.replace("?worker=1", "?worker=9999"))
+            await expect(page.locator("#profile")).to_contain_text("No worker has this ID.")
+
+    asyncio.run(check_page())

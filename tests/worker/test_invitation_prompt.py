@@ -4,7 +4,10 @@ import select
 import subprocess
 import sys
 
-PROGRAM = "from stagewise.cli import worker; exit(len(worker._prompt_for_invitation()) != 5000)"
+PROGRAM = """
+from stagewise.cli.worker_invitation import _prompt_for_invitation
+exit(len(_prompt_for_invitation()) != 5000)
+"""
 
 
 def test_terminal_passes_a_long_invitation_whole():

@@ -1,12 +1,10 @@
 """`stagewise contributions`."""
 
 import json
-from collections.abc import Sequence
-from itertools import groupby
 
 import click
 
-from stagewise.cli.formatting import escape_text
+from stagewise.cli.formatting import escape_text, format_ranges
 from stagewise.cli.options import outdated_option, pass_run_directory
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
@@ -63,10 +61,3 @@ def command(
     if eviction is not None:
         subject = f"It was evicted at step {eviction.step}"
         click.echo("\n".join(map(escape_text, describe_eviction(subject, eviction.evidence))))
-
-
-def format_ranges(numbers: Sequence[int]) -> str:
-    """Format ascending numbers as in `0-3, 7, 9-10`."""
-    groups = groupby(enumerate(numbers), key=lambda item: item[1] - item[0])
-    ranges = [[number for _, number in group] for _, group in groups]
-    return ", ".join(f"{item[0]}-{item[-1]}" if item[1:] else str(item[0]) for item in ranges)

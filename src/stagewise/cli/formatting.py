@@ -1,5 +1,8 @@
 """Text that several commands print. Volunteers' text never acts as markup or as an escape code."""
 
+from collections.abc import Sequence
+from itertools import groupby
+
 import click
 from rich.console import Console
 
@@ -49,3 +52,10 @@ def format_duration(seconds: float) -> str:
         if seconds >= 2 * unit_seconds:
             return f"{seconds / unit_seconds:.1f} {unit}"
     return f"{seconds:.3g} s"
+
+
+def format_ranges(numbers: Sequence[int]) -> str:
+    """Format ascending numbers as in `0-3, 7, 9-10`."""
+    groups = groupby(enumerate(numbers), key=lambda item: item[1] - item[0])
+    ranges = [[number for _, number in group] for _, group in groups]
+    return ", ".join(f"{item[0]}-{item[-1]}" if item[1:] else str(item[0]) for item in ranges)

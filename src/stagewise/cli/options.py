@@ -8,6 +8,7 @@ from typing import Any
 import click
 
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_file import PRESET_DIRECTORY
 from stagewise.files import check_local_path
 
 
@@ -27,6 +28,9 @@ EXISTING_DIRECTORY = LocalPath(exists=True, file_okay=False, path_type=Path)
 EXISTING_FILE = LocalPath(exists=True, dir_okay=False, path_type=Path)
 OUTPUT_DIRECTORY = LocalPath(file_okay=False, path_type=Path)
 OUTPUT_FILE = LocalPath(dir_okay=False, path_type=Path)
+PRESET_NAME = click.Choice(
+    sorted(path.stem for path in PRESET_DIRECTORY.glob("*.toml")), case_sensitive=False
+)
 
 override_option = click.option(
     "--set",

@@ -127,9 +127,11 @@ def _create_stage_table(status: RunStatus) -> Table:
 
 def _format_workers(status: RunStatus) -> str:
     """Format plain rows, because a rich table of 2,048 rows takes longer than the whole command."""
+    width = max([len("device"), *(len(worker.device) for worker in status.workers)])
     lines = [
         f"{'worker':>7} {'stage':>6}  {'state':<12} {'strikes':>7} {'steps':>6} "
-        f"{'accepted':>10} {'audited':>10} {'Mbit/s up':>10}  name"
+        f"{'accepted':>10} {'audited':>10} {'Mbit/s up':>10}  "
+        f"{'version':<8} {'device':<{width}}  name"
     ]
     for worker in status.workers:
         rate = worker.uplink_bits_per_second
@@ -138,7 +140,10 @@ def _format_workers(status: RunStatus) -> str:
         lines.append(
             f"{worker.worker_id:>7} {worker.stage_index:>6}  {worker.state:<12} {strikes:>7} "
             f"{worker.committed_step_count:>6} {worker.accepted_microbatch_count:>10} "
-            f"{worker.audited_microbatch_count:>10} {uplink:>10}  {escape_text(worker.name)}"
+            f"{worker.audited_microbatch_count:>10} {uplink:>10}  "
+            f"{escape_text(worker.version) or '-':<8} "
+            f"{escape_text(worker.device) or '-':<{width}}  "
+            f"{escape_text(worker.name)}"
         )
     lines += [
         f"worker {worker.worker_id} has no work. {worker.idle_reason}"

@@ -7,38 +7,51 @@ import logging
 import math
 import os
 import signal
-from collections.abc import Awaitable, Callable
+import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
-from rich.console import Console
 from rich.logging import RichHandler
 
-from stagewise.cli.formatting import KERNEL_NOTICE, create_console, escape_text
-from stagewise.cli.options import OUTPUT_DIRECTORY
-from stagewise.cli.worker_display import display_progress
+from stagewise.cli.formatting import KERNEL_NOTICE, escape_text
+from stagewise.cli.options import OUTPUT_DIRECTORY, PRESET_NAME
+from stagewise.cli.worker_display import create_worker_console, display_progress
+from stagewise.cli.worker_invitation import select_invitation
+from stagewise.cli.worker_output import queue_standard_streams
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.volunteer import (
-    get_default_state_directory,
+    INVITATION_FILE_NAME,
+    discard_unused_invitation,
     open_identity,
-    read_invitation,
-    read_known_verifiers,
-    read_receipt,
-    save_known_verifiers,
-    save_receipt,
+    save_invitation,
 )
-from stagewise.transport.link import LinkProfile
-from stagewise.transport.system import create_host, run_event_loop
-from stagewise.worker.errors import EvictedError, WorkerError
+from stagewise.transport.system import run_event_loop
+from stagewise.volunteer.data_usage import DataUsage
+from stagewise.volunteer.gpu_usage import GpuMonitor, has_nvidia_driver
+from stagewise.volunteer.hours import WorkingHours, parse_hours
+from stagewise.volunteer.node import (
+    NodeOptions,
+    UnusableDeviceError,
+    run_node,
+    select_usable_device,
+)
+from stagewise.volunteer.process import STOP_SIGNALS, run_node_in_child
+from stagewise.volunteer.supervisor import Limits, Supervisor
+from stagewise.worker.errors import EvictedError, RefusedInvitationError, WorkerError
 from stagewise.worker.status import WorkerProgress
 
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+LOG_FILE_NAME = "worker.log"
+EVICTION_NOTICE = (
+    "An eviction is permanent. The operator has the same evidence. "
+    "`stagewise worker -` asks for a new invitation."
+)
 
 
-def _convert_cap(context: click.Context, parameter: click.Parameter, mbit: float | None) -> float:
-    if mbit is not None and not mbit > 0:
-        raise click.BadParameter(f"{mbit} is not a positive number of Mbit/s.")
-    return math.inf if mbit is None else mbit * 1e6
+def _convert_cap(context: click.Context, parameter: click.Parameter, value: float | None) -> float:
+    if value is not None and not value > 0:
+        raise click.BadParameter(f"{value} is not a positive number.")
+    return math.inf if value is None else value
 
 
 @click.command("worker", context_settings={"show_default": True})
@@ -56,7 +69,6 @@ def _convert_cap(context: click.Context, parameter: click.Parameter, mbit: float
 )
 @click.option(
     "--upload-mbit",
-    "upload_cap",
     type=float,
     callback=_convert_cap,
     envvar="STAGEWISE_UPLOAD_MBIT",
@@ -64,12 +76,36 @@ def _convert_cap(context: click.Context, parameter: click.Parameter, mbit: float
 )
 @click.option(
     "--download-mbit",
-    "download_cap",
     type=float,
     callback=_convert_cap,
     envvar="STAGEWISE_DOWNLOAD_MBIT",
     help="Cap the download rate, in Mbit/s.",
 )
+@click.option(
+    "--monthly-gb",
+    type=float,
+    callback=_convert_cap,
+    envvar="STAGEWISE_MONTHLY_GB",
+    help="Cap the sum of both directions in each calendar month, in gigabytes.",
+)
+@click.option(
+    "--hours",
+    type=parse_hours,
+    envvar="STAGEWISE_HOURS",
+    metavar="HH:MM-HH:MM",
+    help="Work only at these local times, such as 22:00-07:00. Separate ranges with commas.",
+)
+@click.option(
+    "--share-gpu",
+    "shares_gpu",
+    is_flag=True,
+    envvar="STAGEWISE_SHARE_GPU",
+    help="Keep working while another program uses the GPU.",
+)
+@click.option(
+    "--check", "is_check", is_flag=True, help="Test this machine and exit. Needs no invitation."
+)
+@click.option("--preset", default="7b", type=PRESET_NAME, help="The model for --check.")
 @click.option(
     "--state-dir",
     "state_directory",
@@ -82,121 +118,117 @@ def _convert_cap(context: click.Context, parameter: click.Parameter, mbit: float
 def command(
     invitation_argument: str | None,
     device_name: str,
-    upload_cap: float,
-    download_cap: float,
+    upload_mbit: float,
+    download_mbit: float,
+    monthly_gb: float,
+    hours: WorkingHours | None,
+    shares_gpu: bool,
+    is_check: bool,
+    preset: str,
     state_directory: Path | None,
     name: str,
 ) -> None:
     """Join a run. INVITATION is a file with the line that you received.
 
-    Without it, the command asks for the line. The line itself also works as INVITATION, but other
-    users of the machine can then read it in the process list.
+    Without it, the command rejoins with the last invitation, or asks for the line. With `-`, it
+    always asks. The line itself also works as INVITATION, but other users of the machine can then
+    read it in the process list.
 
-    Ctrl-C finishes the current work and exits. The same command rejoins as the same worker.
+    Ctrl-C finishes the current work and exits.
     """
-    invitation = read_invitation(invitation_argument or _prompt_for_invitation())
-    state_directory = state_directory or get_default_state_directory(
-        Path(click.get_app_dir("stagewise")), invitation
-    )
-    device_name = _select_device_name(device_name)
-    click.echo(f"Joining run {invitation.run_id} on {device_name}. Key in {state_directory}")
-    click.echo(KERNEL_NOTICE)
+    if is_check:
+        _check_machine(device_name, preset)
+        return
+    invitation, directory = select_invitation(invitation_argument, state_directory)
+    yields_gpu = device_name.startswith(("auto", "cuda")) and not shares_gpu and has_nvidia_driver()
+    limits = Limits(hours, 1e9 * monthly_gb, GpuMonitor() if yields_gpu else None)
+    can_pause = limits != Limits()
+    if not can_pause:
+        with _exit_on_worker_error():
+            device_name = select_usable_device(device_name)
+    caps = 1e6 * upload_mbit, 1e6 * download_mbit
+    options = NodeOptions(invitation, directory, device_name, name, *caps)
+    run_once = functools.partial(run_node_in_child if can_pause else run_node, options)
+    with open_identity(directory), contextlib.ExitStack() as output:
+        output.enter_context(queue_standard_streams(directory / LOG_FILE_NAME))
+        location = "" if device_name == "auto" else f" on {device_name}"
+        click.echo(f"Joining run {invitation.run_id}{location}. Key in {directory}")
+        click.echo(KERNEL_NOTICE)
+        if not (directory / INVITATION_FILE_NAME).exists():  # Only an admission replaces it.
+            save_invitation(directory, invitation)
+        supervisor = Supervisor(run_once, limits, DataUsage(directory))
+        with _exit_on_worker_error():
+            try:
+                run_event_loop(_run_with_display(supervisor, output))
+            except RefusedInvitationError:
+                discard_unused_invitation(directory)
+                raise
+        click.echo(_describe_departure(supervisor.progress))
 
-    from stagewise.worker.device import create_tested_executor, list_oversized_stages
-    from stagewise.worker.node import run_worker
 
-    console = create_console()
-    logging.basicConfig(format="%(message)s", handlers=[RichHandler(console=console)])
-    is_capped = min(upload_cap, download_cap) < math.inf
-    link = LinkProfile(upload_cap, download_cap) if is_capped else None
-    create_executor = functools.partial(create_tested_executor, device_name=device_name)
-    with open_identity(state_directory) as key:
-        host = create_host(state_directory, invitation.authority_certificate, link)
-        run_node = functools.partial(
-            run_worker,
-            host,
-            invitation,
-            key,
-            create_executor,
-            name=name,
-            download_rate=download_cap / 8,
-            known_verifiers=read_known_verifiers(state_directory, invitation.run_id),
-            on_admission=lambda admission: save_known_verifiers(
-                state_directory, invitation.run_id, admission.verifiers
-            ),
-            receipt=read_receipt(state_directory),
-            on_receipt=functools.partial(save_receipt, state_directory),
-            list_oversized_stages=functools.partial(list_oversized_stages, device_name=device_name),
-        )
-        try:
-            progress = run_event_loop(_run_with_display(console, run_node))
-        except EvictedError as error:
-            click.echo("\n".join(map(escape_text, error.lines)), err=True)
-            click.echo("An eviction is permanent. The operator has the same evidence.", err=True)
-            raise SystemExit(EXIT_EVICTED) from None
-        except WorkerError as error:
-            raise click.ClickException(escape_text(str(error))) from error
-    click.echo(_describe_departure(progress))
+def _check_machine(device_name: str, preset: str) -> None:
+    from stagewise.cli.worker_check import iterate_check_rows
+
+    click.echo(KERNEL_NOTICE, err=True)
+    with _exit_on_worker_error():
+        for label, value in iterate_check_rows(device_name, preset):
+            click.echo(f"{label:<17}{value}")
+
+
+@contextlib.contextmanager
+def _exit_on_worker_error() -> Iterator[None]:
+    """Print the error here, because `click` would print it to a stream that can block."""
+    try:
+        yield
+    except EvictedError as error:
+        click.echo("\n".join(map(escape_text, error.lines)), err=True)
+        click.echo(EVICTION_NOTICE, err=True)
+        raise SystemExit(EXIT_EVICTED) from None
+    except (WorkerError, OSError) as error:
+        failure = click.ClickException(escape_text(str(error)))
+        if isinstance(error, UnusableDeviceError):
+            failure = click.BadParameter(failure.message, param_hint="--device")
+        failure.show()
+        raise SystemExit(failure.exit_code) from None
 
 
 def _describe_departure(progress: WorkerProgress) -> str:
     if progress.step is None:  # No verifier has reported the worker's total.
         return "Left the run."
-    return f"Left the run. {progress.accepted_count:,} of your microbatches were committed."
+    return (
+        f"Left the run. {progress.accepted_count:,} of your microbatches were committed. "
+        f"You audited {progress.audited_count:,}."
+    )
 
 
-def _select_device_name(requested_name: str) -> str:
-    """Fail before the invitation is used if the device does not exist."""
-    import torch
-
-    from stagewise.numerics.devices import set_current_device
-    from stagewise.worker.device import INSTALLATION_URL, explain_unusable_gpu, select_device
-
-    try:
-        device = select_device(requested_name)
-        torch.ones(1, device=device).item()
-        set_current_device(device)
-    except (AssertionError, ImportError, RuntimeError) as error:
-        cause = str(error).partition("\n")[0].partition(". ")[0]
-        remedy = explain_unusable_gpu() or "Use auto, cuda, cuda:N, mps or cpu."
-        if "no kernel image" in cause:
-            remedy = f"Install a PyTorch build for this GPU's architecture from {INSTALLATION_URL}"
-        message = f"cannot use {requested_name}: {cause}. {remedy}"
-        raise click.BadParameter(message, param_hint="--device") from error
-    if requested_name == "auto" and (explanation := explain_unusable_gpu()):
-        click.echo(explanation, err=True)
-    return str(device)
-
-
-async def _run_with_display(
-    console: Console, run_node: Callable[..., Awaitable[None]]
-) -> WorkerProgress:
+async def _run_with_display(supervisor: Supervisor, output: contextlib.ExitStack) -> None:
     """The first stop signal drains the worker, and the second ends it at once."""
-    loop, progress, drain = asyncio.get_running_loop(), WorkerProgress(), asyncio.Event()
-    node = asyncio.ensure_future(run_node(progress=progress, drain=drain))
-    display = asyncio.create_task(display_progress(console, progress))
+    loop, console = asyncio.get_running_loop(), create_worker_console()
+    logging.basicConfig(format="%(message)s", handlers=[RichHandler(console=console)])
 
-    def stop_node() -> None:
-        if drain.is_set():
-            console.show_cursor()
-            click.echo("\n" * console.is_terminal + _describe_departure(progress))
-            os._exit(0)  # A normal exit would wait for the thread of the running computation.
-        else:
+    def stop_node(signal_number: int) -> None:
+        if not supervisor.stop.is_set():
             console.print("Finishing the current work. Press Ctrl-C again to leave at once.")
-            drain.set()
+            supervisor.stop.set()
+        elif signal_number in (signal.SIGINT, signal.SIGTERM):  # One hangup can signal twice.
+            supervisor.save_usage()
+            console.show_cursor()
+            text = "\n" * console.is_terminal + _describe_departure(supervisor.progress)
+            print(text, file=console.file)
+            output.close()
+            os._exit(0)  # A normal exit would wait for the thread of the running computation.
 
     # `loop.add_signal_handler` does not exist on Windows.
-    for signal_number in STOP_SIGNALS:
-        signal.signal(signal_number, lambda *_: loop.call_soon_threadsafe(stop_node))
-    await asyncio.wait([node])
-    display.cancel()
-    await asyncio.wait([display])
-    node.result()
-    return progress
-
-
-def _prompt_for_invitation() -> str:
-    """Without `readline`, a terminal truncates a line at 1,024 or 4,096 characters."""
-    with contextlib.suppress(ImportError):
-        import readline  # noqa: F401
-    return click.prompt("Paste your invitation")
+    for item in STOP_SIGNALS:
+        if item.name != "SIGHUP" or signal.getsignal(item) != signal.SIG_IGN:  # As under `nohup`.
+            signal.signal(item, lambda number, _: loop.call_soon_threadsafe(stop_node, number))
+    if sys.platform != "win32":
+        signal.signal(signal.SIGTTOU, signal.SIG_IGN)  # It stops a background job that writes.
+    display = asyncio.create_task(display_progress(console, supervisor))
+    try:
+        await supervisor.run()
+    finally:
+        for item in STOP_SIGNALS:
+            signal.signal(item, signal.SIG_IGN)
+        display.cancel()
+        await asyncio.wait([display])

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import logging
 import os
 from collections.abc import Iterator
@@ -12,19 +13,22 @@ import filelock
 import msgspec
 
 from stagewise.deployment.errors import DeploymentError
-from stagewise.files import create_directory, write_json
+from stagewise.files import create_directory, write_json, write_private_file
 from stagewise.protocol.worker import MAX_RECEIPT_BYTES
 from stagewise.transport.identity import CredentialsError, WorkerKey
 from stagewise.transport.invitation import (
     MAX_INVITATION_LENGTH,
     Invitation,
     InvitationError,
+    format_invitation,
     parse_invitation,
 )
 
 KEY_FILE_NAME = "worker.key"
 VERIFIERS_FILE_NAME = "verifiers.json"
 RECEIPT_FILE_NAME = "receipt"
+INVITATION_FILE_NAME = "invitation"
+LOCK_FILE_NAME = "lock"
 
 logger = logging.getLogger(__name__)
 
@@ -40,18 +44,47 @@ def read_invitation(argument: str) -> Invitation:
     try:
         # Unlike `Path.is_file`, this accepts an argument that is too long for a file name.
         if os.path.isfile(argument):
-            with open(argument, encoding="utf-8-sig") as file:
-                argument = file.read(MAX_INVITATION_LENGTH + 1)
+            with open(argument, "rb") as file:
+                content = file.read(4 * (MAX_INVITATION_LENGTH + 2))
+            argument = content.decode(json.detect_encoding(content))  # PowerShell writes UTF-16.
         return parse_invitation(argument)
     except (InvitationError, UnicodeDecodeError) as error:
         raise DeploymentError(
-            f"INVITATION is neither one invitation nor a UTF-8 file with one: {error}"
+            f"INVITATION is neither one invitation nor a text file with one: {error}"
         ) from error
 
 
 def get_default_state_directory(base_directory: Path, invitation: Invitation) -> Path:
     """Each invitation has its own directory, so one machine can run a worker for each GPU."""
     return base_directory / invitation.run_id / hashlib.sha256(invitation.ticket).hexdigest()[:12]
+
+
+def save_invitation(state_directory: Path, invitation: Invitation) -> None:
+    """Store it with the time of this use. A full disk does not stop the worker."""
+    path, content = state_directory / INVITATION_FILE_NAME, format_invitation(invitation).encode()
+    try:
+        if not path.exists() or path.read_bytes() != content:
+            write_private_file(path, content)
+        path.touch()
+    except OSError as error:
+        logger.warning("Cannot save the invitation: %s", error)
+
+
+def discard_unused_invitation(state_directory: Path) -> None:
+    """A refused invitation must not take precedence over that of an earlier worker."""
+    if not (state_directory / VERIFIERS_FILE_NAME).exists():
+        (state_directory / INVITATION_FILE_NAME).unlink(missing_ok=True)
+
+
+def find_last_state_directory(base_directory: Path) -> Path | None:
+    """Return the latest one of the latest run that has an invitation and no running worker."""
+    paths = sorted(base_directory.glob(f"*/*/{INVITATION_FILE_NAME}"), key=os.path.getmtime)
+    for path in reversed(paths):
+        lock = filelock.FileLock(path.with_name(LOCK_FILE_NAME), blocking=False)
+        if path.parents[1] == paths[-1].parents[1]:
+            with contextlib.suppress(filelock.Timeout), lock:
+                return path.parent
+    return None
 
 
 def read_known_verifiers(state_directory: Path, run_id: str) -> dict[str, str]:
@@ -95,7 +128,7 @@ def open_identity(state_directory: Path) -> Iterator[WorkerKey]:
     create_directory(state_directory)
     key_file = state_directory / KEY_FILE_NAME
     try:
-        with filelock.FileLock(state_directory / "lock", blocking=False):
+        with filelock.FileLock(state_directory / LOCK_FILE_NAME, blocking=False):
             if not key_file.exists():
                 # The file tells the verifiers that they have enrolled the key.
                 (state_directory / VERIFIERS_FILE_NAME).unlink(missing_ok=True)

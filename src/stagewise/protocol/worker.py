@@ -33,6 +33,7 @@ MAX_TASK_SIZE = 32
 MAX_SHARE_SIZE = 2**31 - 1
 ShareSize = Annotated[int, msgspec.Meta(gt=0, le=MAX_SHARE_SIZE)]
 DIGEST_SIZE = 32
+TRAINING_ACTIVITY = "training"
 DUPLICATE_KEY_REASON = "the same worker key connected again"
 
 

@@ -22,5 +22,8 @@ class TrafficCounter:
     def add_received_bytes(self, byte_count: int) -> None:
         self._counts[1] += byte_count
 
+    def get_total_bytes(self) -> int:
+        return sum(self._counts)
+
 
 PROCESS_TRAFFIC = TrafficCounter()

@@ -347,5 +347,6 @@ def _check_version(protocol_version: int) -> None:
         raise RequestError(
             "version_mismatch",
             f"This run uses protocol {PROTOCOL_VERSION} (stagewise {__version__}), and this worker "
-            f"uses protocol {protocol_version}. Install stagewise {__version__}.",
+            f"uses protocol {protocol_version}. Install stagewise {__version__}. The worker then "
+            "rejoins with the same command, and keeps its credit.",
         )

@@ -12,6 +12,7 @@ from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.trusted import WorkerReport
 from stagewise.protocol.worker import (
     MAX_TASK_SIZE,
+    TRAINING_ACTIVITY,
     Drain,
     Progress,
     Ready,
@@ -190,7 +191,7 @@ class StageWorkers:
         """A worker is not told whether its tasks are admitted work."""
         if self.feed.replica_hash not in link.replica_hashes:
             return "downloading the weights"
-        return self.run_activity or "training"
+        return self.run_activity or TRAINING_ACTIVITY
 
     async def _send_progress(self, has_leader: Callable[[], bool]) -> None:
         detector = self.pool.detector

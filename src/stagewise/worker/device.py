@@ -60,7 +60,7 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
     device = select_device(device_name)
     set_current_device(device)
     torch.set_float32_matmul_precision("highest")  # An environment variable can enable TF32.
-    if shortage := _find_memory_shortage(layout, device):
+    if shortage := find_memory_shortage(layout, device):
         raise WorkerError(
             f"{shortage} {MEMORY_REMEDY} The invitation stays valid for this state directory."
             f"{_describe_smaller_stage(layout)}"
@@ -81,7 +81,7 @@ def list_oversized_stages(model: ModelConfig, device_name: str = "auto") -> tupl
     """Return the indices of the stages that need more memory than is free."""
     device = select_device(device_name)
     layouts = [create_layout(model, index) for index in range(model.stage_count)]
-    return tuple(item.stage_index for item in layouts if _find_memory_shortage(item, device))
+    return tuple(item.stage_index for item in layouts if find_memory_shortage(item, device))
 
 
 def _select_correct_executor(layout: StageLayout, device: torch.device) -> StageExecutor:
@@ -155,7 +155,7 @@ def _describe_smaller_stage(layout: StageLayout) -> str:
     )
 
 
-def _find_memory_shortage(layout: StageLayout, device: torch.device) -> str | None:
+def find_memory_shortage(layout: StageLayout, device: torch.device) -> str | None:
     checks = []
     if device.type in ("cuda", "mps"):
         checks.append((f"on {device}", estimate_device_bytes(layout), _measure_free_bytes(device)))

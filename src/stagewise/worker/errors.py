@@ -21,6 +21,14 @@ class DeviceFaultError(RequestError):
 class WorkerError(Exception):
     """The worker cannot take part in the run. The message names the cause and the remedy."""
 
+    @property
+    def is_memory_shortage(self) -> bool:
+        return MEMORY_REMEDY in str(self)
+
+
+class RefusedInvitationError(WorkerError):
+    """The invitation is of another run, was revoked, or belongs to another key."""
+
 
 class EvictedError(WorkerError):
     """The run has evicted this worker."""
@@ -29,3 +37,6 @@ class EvictedError(WorkerError):
         self.lines = describe_eviction("This worker was evicted", evidence)
         super().__init__(" ".join(self.lines))
         self.evidence = evidence
+
+    def __reduce__(self) -> tuple[type, tuple[Evidence]]:
+        return EvictedError, (self.evidence,)

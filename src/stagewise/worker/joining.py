@@ -22,11 +22,15 @@ from stagewise.transport.host import Host
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import Invitation
 from stagewise.worker.addresses import AddressBook
-from stagewise.worker.errors import EvictedError, WorkerError
+from stagewise.worker.errors import EvictedError, RefusedInvitationError, WorkerError
 
 logger = logging.getLogger(__name__)
 
-PERMANENT_REFUSALS = frozenset({"version_mismatch", "invalid_invitation", "invitation_used"})
+PERMANENT_REFUSALS = {
+    "version_mismatch": WorkerError,
+    "invalid_invitation": RefusedInvitationError,
+    "invitation_used": RefusedInvitationError,
+}
 MIN_RETRY_SECONDS = 0.1
 MIN_JOIN_TIMEOUT_SECONDS = 1.5
 MAX_JOIN_TIMEOUT_SECONDS = 30.0
@@ -159,7 +163,7 @@ class Joiner:
             raise
         except RequestError as error:
             if error.code in PERMANENT_REFUSALS:
-                raise WorkerError(error.detail) from error
+                raise PERMANENT_REFUSALS[error.code](error.detail) from error
             raise
 
     async def _dial_until_answered(self, verifier: str) -> tuple[Connection, Challenge]:

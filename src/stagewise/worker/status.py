@@ -21,3 +21,7 @@ class WorkerProgress:
     backoff_attempt_count: int = 0
     downloaded_bytes: int = 0
     download_total_bytes: int = 0
+    transferred_bytes: int = 0
+    device_name: str = ""
+    gpu_uuid: str = ""
+    """Only `stagewise worker` sets the last three."""

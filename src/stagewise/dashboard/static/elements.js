@@ -74,6 +74,16 @@ export function createText(className, text) {
   return createElement("div", { class: className }, text);
 }
 
+export function createStatistic([label, value, note]) {
+  return createElement(
+    "div",
+    { class: "panel" },
+    createText("muted", label),
+    createText("summary-value", value),
+    createText("muted", note),
+  );
+}
+
 export function createBar(fraction) {
   const style = { width: `${100 * Math.min(1, fraction)}%` };
   return createElement("div", { class: "bar" }, createElement("div", { style }));

@@ -1,5 +1,6 @@
 // Polls api/status and renders the page from each reply.
 
+import { renderCredit } from "./credit.js";
 import { getElement } from "./elements.js";
 import { renderHeader } from "./header.js";
 import { renderStages, renderSummary } from "./panels.js";
@@ -19,6 +20,7 @@ function renderPanels() {
   mainElement.hidden = displayedReply === null;
   if (displayedReply === null) return;
   const { status } = displayedReply;
+  renderCredit(status);
   renderSummary(status);
   renderStages(status);
   renderLossChart(displayedReply);

@@ -5,6 +5,7 @@ import {
   createBar,
   createElement,
   createLabelledMarker,
+  createStatistic,
   createText,
   formatCount,
   formatDuration,
@@ -52,15 +53,7 @@ export function renderSummary(status) {
       `refused attempts: ${refusedCount}`,
     ],
   ];
-  const panels = items.map(([label, value, note]) => {
-    const lines = [
-      createText("muted", label),
-      createText("summary-value", value),
-      createText("muted", note),
-    ];
-    return createElement("div", { class: "panel" }, ...lines);
-  });
-  updateChildren("summary", panels);
+  updateChildren("summary", items.map(createStatistic));
 }
 
 function createStage(stage, workers, stallCause, status) {

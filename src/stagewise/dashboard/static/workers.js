@@ -37,18 +37,31 @@ function createNumberCell(label, ...content) {
 }
 
 function createMessageRow(message) {
-  return createElement("tr", {}, createElement("td", { class: "empty", colspan: 8 }, message));
+  return createElement("tr", {}, createElement("td", { class: "empty", colspan: 9 }, message));
 }
 
 // <bdi> confines the direction override characters of a name to that name.
-function createWorkerCell({ worker_id, name }) {
-  const label = createElement(
+export function createWorkerLabel({ worker_id, name }) {
+  const link = { class: "worker-id", href: `?worker=${worker_id}`, title: "This volunteer's page" };
+  return createElement(
     "span",
     { class: "labelled" },
-    createElement("strong", { class: "worker-id" }, worker_id),
+    createElement("a", link, worker_id),
     createElement("bdi", { class: "worker-name" }, name),
   );
-  return createElement("td", { class: "worker", "data-label": "worker" }, label);
+}
+
+function createWorkerCell(worker) {
+  const attributes = { class: "worker", "data-label": "worker" };
+  return createElement("td", attributes, createWorkerLabel(worker));
+}
+
+export function describeDevice({ device, version }) {
+  return [device, version].filter(Boolean).join(", ");
+}
+
+export function countCredit(worker) {
+  return worker.accepted_microbatch_count + worker.audited_microbatch_count;
 }
 
 function createEvictionRow(worker, [explanation, statistics]) {
@@ -93,6 +106,7 @@ function createVolunteerRow(worker, runState) {
     createWorkerCell(worker),
     createNumberCell("stage", worker.stage_index),
     createElement("td", { class: "state" }, state, createText("muted", worker.idle_reason)),
+    createElement("td", { class: "device" }, createText("muted", describeDevice(worker))),
     createNumberCell(
       "strikes",
       createText(worker.strike_count ? "strike-count" : "", worker.strike_count ?? "–"),
@@ -121,10 +135,8 @@ function filterWorkers({ workers, state: runState }, query) {
 
 export function renderVolunteers(status) {
   const query = getElement("worker-filter").value.trim().toLowerCase();
-  const countCredits = (worker) =>
-    worker.accepted_microbatch_count + worker.audited_microbatch_count;
   const workers = filterWorkers(status, query).sort(
-    (left, right) => countCredits(right) - countCredits(left),
+    (left, right) => countCredit(right) - countCredit(left),
   );
   const rows = workers
     .slice(0, MAX_VOLUNTEER_ROW_COUNT)
