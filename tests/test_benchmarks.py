@@ -32,6 +32,7 @@ SMALL_CASES = {
     "faults/device_faults.py": "--fault-count 1 --fault memory",
     "goodput/goodput.py": f"--steps 4 --warmup-steps 1 {SMALL_RUN}",
     "goodput/step_cost.py": f"--steps 3 --warmup-steps 1 {SMALL_RUN}",
+    "goodput/virtual/__main__.py": f"--steps 4 --warmup-steps 1 --trace {SMALL_RUN} {SMALL_MODEL}",
     "kernels/codec_speed.py": "--uploads int1",
     "kernels/exact_digests.py": "--seeds 1",
     "kernels/executor_cpu.py": "--preset tiny --stages middle --batch-sizes 1 --rounds 1",
