@@ -7,8 +7,10 @@ import pytest
 import torch
 
 from stagewise.config import ModelConfig
+from stagewise.deployment.run_file import load_config
 from stagewise.model.initialization import create_initial_weights
-from stagewise.model.layout import create_layout
+from stagewise.model.layout import count_stage_layers, create_layout
+from stagewise.model.offloaded_sum import OffloadedSum
 
 
 def create_named_weights(model, seed):
@@ -33,6 +35,9 @@ def test_layers_are_partitioned_evenly_and_in_order(stage_count):
     ("fields", "stage_index", "message"),
     [
         ({"layer_count": 15}, 0, "layer_count"),
+        ({"stage_layer_counts": (8, 8)}, 0, "one item for each"),
+        ({"stage_count": 2, "stage_layer_counts": (8, 7)}, 0, "must have this sum"),
+        ({"stage_count": 3, "stage_layer_counts": (8, 0, 8)}, 0, "Only the first and the last"),
         ({"head_count": 5}, 0, "hidden_size"),
         ({"head_count": 64}, 0, "even multiple"),
         ({"key_value_head_count": 3}, 0, "key_value_head_count"),
@@ -45,6 +50,45 @@ def test_layers_are_partitioned_evenly_and_in_order(stage_count):
 def test_inconsistent_sizes_are_rejected(fields, stage_index, message):
     with pytest.raises(ValueError, match=message):
         create_layout(ModelConfig(**fields), stage_index)
+
+
+LLAMA_3_FIELDS = {
+    "layer_count": 32,
+    "hidden_size": 4096,
+    "intermediate_size": 14336,
+    "head_count": 32,
+    "key_value_head_count": 8,
+    "vocabulary_size": 128256,
+}
+
+
+@pytest.mark.parametrize(
+    ("stage_count", "expected"),
+    [(1, [32]), (4, [7, 9, 9, 7]), (16, [0, 3, 3, 3, 3, *[2] * 10, 0]), (18, [0, *[2] * 16, 0])],
+)
+def test_balanced_layout_counts_the_embedding_and_the_head(stage_count, expected):
+    model = ModelConfig(stage_count=stage_count, stage_layer_counts="balanced", **LLAMA_3_FIELDS)
+    ranges = [create_layout(model, index).layer_indices for index in range(stage_count)]
+    assert list(map(len, ranges)) == expected
+    assert [index for indices in ranges for index in indices] == list(range(32))
+
+
+@pytest.mark.parametrize(("preset", "expected_count"), [("tiny", 1), ("home", 2), ("7b", 2)])
+def test_presets_have_equal_layer_counts(preset, expected_count):
+    model = load_config(preset=preset).model
+    assert model.stage_layer_counts == "balanced"
+    assert count_stage_layers(model) == (expected_count,) * 16
+
+
+def test_offloaded_sum_keeps_only_the_nonzero_rows_of_the_embedding():
+    layout = create_layout(ModelConfig(), 0)
+    flat = create_initial_weights(layout, 0)
+    embedding = flat[: layout.embedding_size].view(256, -1)
+    embedding[3:] = 0
+    embedding[7, 1], embedding[9, 2], embedding[11, 3] = -0.0, torch.nan, 1e-45
+    offloaded = OffloadedSum(layout, flat)
+    assert offloaded._rows.shape == (6, 64)
+    assert offloaded.copy_to_device(flat.device).view(torch.int32).equal(flat.view(torch.int32))
 
 
 def test_split_returns_views_and_flatten_inverts_it():

@@ -8,6 +8,7 @@ import torch
 
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.config import ModelConfig
+from stagewise.deployment.run_file import load_config
 from stagewise.exact.selection import ConformanceError
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
@@ -17,7 +18,7 @@ from stagewise.worker.device import (
     explain_unusable_gpu,
 )
 from stagewise.worker.errors import WorkerError
-from stagewise.worker.memory import estimate_host_bytes
+from stagewise.worker.memory import estimate_device_bytes, estimate_host_bytes
 
 LAYOUT = create_layout(ModelConfig(), 1)
 AMPLE_BYTES = 2**40
@@ -51,11 +52,12 @@ def test_memory_check_respects_the_limit_of_a_container(monkeypatch):
         create_tested_executor(LAYOUT, "cpu")
 
 
-def test_gpu_worker_needs_five_pinned_buffers_of_a_power_of_two():
-    size = estimate_host_bytes(LAYOUT, has_device_memory=True) - LAYOUT.parameter_count
-    buffer_size, remainder = divmod(size, 5)
-    assert (buffer_size.bit_count(), remainder) == (1, 0)
-    assert buffer_size / 2 < 4 * LAYOUT.parameter_count <= buffer_size
+@pytest.mark.parametrize("vocabulary_size", [32000, 32256])
+def test_every_stage_of_the_7b_preset_leaves_room_in_8_gibibytes(vocabulary_size):
+    model = load_config(preset="7b", overrides=[f"model.vocabulary_size={vocabulary_size}"]).model
+    for layout in (create_layout(model, index) for index in range(model.stage_count)):
+        assert estimate_device_bytes(layout) < 6.75 * 2**30
+        assert estimate_host_bytes(layout, has_device_memory=True) < 5 * 2**30
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,7 @@ from stagewise.model.layout import create_layout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import (
+    AddGradient,
     Audit,
     Backward,
     Forward,
@@ -27,11 +28,10 @@ from stagewise.protocol.worker import (
 from stagewise.worker import replicas
 from stagewise.worker.costs import PassCounter
 from stagewise.worker.engine import Engine
-from stagewise.worker.memory import estimate_cache_bytes, estimate_cpu_spare_bytes
+from stagewise.worker.memory import MAX_OFFLOADED_COUNT, count_min_device_sums
 
 LAYOUT = create_layout(ModelConfig(sequence_length=8, intermediate_size=401), 1)
 CODEC = ReplicaCodec(LAYOUT, CompressionConfig().weights)
-MIN_SPARE_BYTES = estimate_cpu_spare_bytes(LAYOUT, usable_bytes=0)
 
 
 def create_store():
@@ -59,66 +59,109 @@ def run_overlapping_attempts(versions, spare_bytes=0, strike_count=0):
     payloads = engine.codecs.encode_outputs(hand_off)
     for number, version in enumerate(versions):
         attempts = [AttemptId(1, index, index) for index in range(max(0, number - 3), number + 1)]
+        audit = Audit(attempts[0], version.replica_hash, Operands(payloads, [b""], payloads), 0)
+        upload_format = UploadFormat("float32", number)
         for request in (
             version,
-            Forward(attempts[-1], version.replica_hash, [0], payloads, [b""]),
-            *(Backward(attempt, [0], payloads) for attempt in reversed(attempts)),
-            Upload(attempts[0], [0], UploadFormat("float32", number), 0),
-            Audit(attempts[0], version.replica_hash, Operands(payloads, [b""], payloads), 0),
+            Forward(attempts[-1], version.replica_hash, [0, 1], 2 * payloads, [b"", b""]),
+            Backward(attempts[-1], [0], payloads),
+            audit,
+            Backward(attempts[-1], [1], payloads),
+            *(AddGradient(attempt, [0], False) for attempt in reversed(attempts)),
+            Upload(attempts[0], [0, 1], upload_format, 0),
+            replace(audit, summed_count=1, upload_format=upload_format),
         ):
             yield engine.execute_batch([request])
 
 
 @pytest.mark.parametrize("strike_count", [0, 1])
-@pytest.mark.parametrize("spare_bytes", [MIN_SPARE_BYTES, 2**30])
+@pytest.mark.parametrize(
+    ("has_device_memory", "spare_count"), [(False, 0), (True, 0), (True, 1), (True, 30)]
+)
 def test_large_stage_gives_the_same_results_within_its_memory(
-    monkeypatch, spare_bytes, strike_count
+    monkeypatch, has_device_memory, spare_count, strike_count
 ):
     versions = create_versions(10)
     expected = list(run_overlapping_attempts(versions))
-    tensors, prepared, offloaded = weakref.WeakSet(), weakref.WeakSet(), weakref.WeakSet()
-    executors, preparations, used_bytes = weakref.WeakSet(), [], []
+    prepared, executors = weakref.WeakSet(), weakref.WeakSet()
+    preparations, rebuilt_sizes, device_counts, offloaded_counts = [], [], [], []
     allocate, prepare = replica_module.allocate_on_device, StageExecutor.prepare_weights
-    has_sum, run_backward = StageExecutor.has_sum_on_device, StageExecutor.run_backward
 
-    def allocate_tracked(*arguments):
-        tensor = allocate(*arguments)
-        tensors.add(tensor.untyped_storage())
-        return tensor
+    def allocate_tracked(count, device):
+        rebuilt_sizes.append(count)
+        return allocate(count, device)
 
     def prepare_tracked(executor, flat):
         weights = prepare(executor, flat)
         if executor.layout == LAYOUT:
             prepared.add(weights)
-            preparations.append(hash_weights(flat))
+            preparations.append(flat)
         return weights
 
-    def run_tracked_backward(executor, *arguments):
-        result = run_backward(executor, *arguments)
-        if executor.layout == LAYOUT:
-            executors.add(executor)
-            offloaded.discard(executor)
-            flat_count = len(tensors) + sum(item.has_sum_on_device() for item in executors)
-            used_bytes.append(4 * (flat_count + len(prepared)) * LAYOUT.parameter_count)
-        return result
+    def track_method(name):
+        method = getattr(StageExecutor, name)
 
-    start_host_copy = replicas.start_host_copy
-    monkeypatch.setattr(replicas, "start_host_copy", lambda values: start_host_copy(values.clone()))
+        def run_tracked(executor, *arguments):
+            result = method(executor, *arguments)
+            if executor.layout == LAYOUT:
+                executors.add(executor)
+                sum_count = sum(item.has_sum_on_device() for item in executors)
+                device_counts.append(sum_count + len(prepared))
+                offloaded_counts.append(sum(item.has_offloaded_sum() for item in executors))
+            return result
+
+        monkeypatch.setattr(StageExecutor, name, run_tracked)
+
+    for name in ("run_backward", "add_weight_gradient", "offload_partial_sum"):
+        track_method(name)
     monkeypatch.setattr(replica_module, "allocate_on_device", allocate_tracked)
     monkeypatch.setattr(StageExecutor, "prepare_weights", prepare_tracked)
-    monkeypatch.setattr(StageExecutor, "run_backward", run_tracked_backward)
-    monkeypatch.setattr(StageExecutor, "offload_partial_sum", lambda item: offloaded.add(item))
-    monkeypatch.setattr(
-        StageExecutor, "has_sum_on_device", lambda item: has_sum(item) and item not in offloaded
-    )
     monkeypatch.setattr(replicas, "MIN_LARGE_REPLICA_BYTES", 0)
+    monkeypatch.setattr(replicas, "RANGE_SIZE", 20_000)
+    monkeypatch.setattr("stagewise.worker.engine.has_device_memory", lambda _: has_device_memory)
     monkeypatch.setattr("stagewise.model.executor.MAX_SAVED_BYTES", 0)
+    spare_bytes = spare_count * CODEC.full_size
     assert list(run_overlapping_attempts(versions, spare_bytes, strike_count)) == expected
-    if spare_bytes > MIN_SPARE_BYTES:
+    assert max(rebuilt_sizes) < 0.6 * LAYOUT.parameter_count
+    if spare_count > 1:
         assert len(preparations) == len(versions) * (1 + strike_count)
+        assert max(offloaded_counts) == 0
     else:
-        cache_bytes = estimate_cache_bytes(LAYOUT, 0) + spare_bytes
-        assert max(used_bytes) == 4 * LAYOUT.parameter_count + cache_bytes
+        assert max(device_counts) == 1 + count_min_device_sums(has_device_memory) + spare_count
+        assert max(offloaded_counts) == MAX_OFFLOADED_COUNT * has_device_memory
+
+
+@pytest.mark.parametrize("name", ["int0.5", "int1", "int2"])
+@pytest.mark.parametrize("stage_index", [0, 1])
+def test_weights_prepared_by_range_equal_the_whole(monkeypatch, name, stage_index):
+    monkeypatch.setattr(replicas, "MIN_LARGE_REPLICA_BYTES", 0)
+    model = ModelConfig(stage_count=2, layer_count=2, hidden_size=24, vocabulary_size=4500)
+    layout = create_layout(model, stage_index)
+    codec, replica = ReplicaCodec(layout, name), create_initial_weights(layout, 0)
+    store = replicas.ReplicaStore(codec, torch.device("cpu"), PassCounter())
+    store.append_chunk(WeightsChunk(hash_weights(replica), 0, bytes(codec.encode_full(replica))))
+    executor = StageExecutor(layout, uses_reference_backend=True)
+    for seed in range(1, 5):
+        delta = codec.encode_delta(create_initial_weights(layout, seed), replica)
+        base_hash, replica = hash_weights(replica), codec.apply_delta(replica, delta)
+        store.apply_delta(WeightsDelta(base_hash, hash_weights(replica), delta, 3))
+    actual = store.prepare_weights(hash_weights(replica), executor, is_second=True)
+    expected = executor.prepare_weights(replica)
+    torch.testing.assert_close(actual.values, expected.values, rtol=0, atol=0)
+    assert store.export_newest() == (hash_weights(replica), codec.encode_full(replica))
+
+
+def test_two_successors_of_a_dropped_large_version_stay_correct(monkeypatch):
+    monkeypatch.setattr(replicas, "MIN_LARGE_REPLICA_BYTES", 0)
+    (download, first), replica = create_versions(2), create_initial_weights(LAYOUT, 0)
+    delta, store = CODEC.encode_delta(-replica, replica), create_store()
+    second_hash = hash_weights(CODEC.apply_delta(replica, delta))
+    store.append_chunk(download)
+    store.apply_delta(first)
+    store.apply_delta(WeightsDelta(download.replica_hash, second_hash, delta, 2))
+    executor = mock.Mock(layout=LAYOUT, prepare_weights=hash_weights)
+    for replica_hash in (first.replica_hash, second_hash):
+        assert store.prepare_weights(replica_hash, executor, is_second=False) == replica_hash
 
 
 def test_each_retained_replica_is_rebuilt_from_two_whole_tensors():

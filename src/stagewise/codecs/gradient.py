@@ -139,16 +139,20 @@ class GradientCodec:
         chunk_block_count = min(chunk_block_count, self._padded_count)
         block_signs = expand_block_signs(rotation, chunk_block_count, flat.device)
         quantize = _select_block_quantizer(self._quantizer, rotation, flat.device)
-        packed_parts, scale_parts = [], []
+        data = flat.new_empty(self.payload_size, dtype=torch.uint8)
+        offset, scale_parts = self._scales.payload_size, []
         for chunk in flat.split(chunk_block_count * size):
             if padding := -len(chunk) % (TILE_BLOCK_COUNT * size):
                 chunk = torch.nn.functional.pad(chunk, (0, padding))
             blocks, signs = chunk.view(-1, size), block_signs[:, : len(chunk) // size]
             codes, scales = quantize(blocks, signs)
-            packed_parts.append(pack_tiles(codes, self._quantizer.bit_count))
+            packed = pack_tiles(codes, self._quantizer.bit_count)
+            data[offset : offset + len(packed)] = packed
+            offset += len(packed)
             scale_parts.append(scales)
         header = self._scales.encode_with_torch(torch.cat(scale_parts), seed)
-        payload = view_bytes(copy_to_host(torch.cat([header, *packed_parts])))
+        data[: len(header)] = header
+        payload = view_bytes(copy_to_host(data))
         return payload if self._scales.is_finite(payload) else b""
 
     def create_decoder(self, payload: Buffer, seed: int) -> GradientDecoder:

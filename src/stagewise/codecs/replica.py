@@ -8,6 +8,8 @@ multiply-add. A scale of 0 keeps a subnormal weight, also where arithmetic would
 `int0.5` sends half of such a delta.
 """
 
+import copy
+import dataclasses
 import functools
 import math
 from collections.abc import Callable, Sequence
@@ -206,11 +208,13 @@ class ReplicaCodec:
         """Return a copy of `delta` on `device`, for `apply_deltas`."""
         return torch.tensor(np.frombuffer(self._expand_delta(delta), np.uint8), device=device)
 
-    def apply_deltas(self, replica: Tensor, deltas: Sequence[Tensor]) -> Tensor:
+    def apply_deltas(
+        self, replica: Tensor, deltas: Sequence[Tensor], is_in_place: bool = False
+    ) -> Tensor:
         """Like `apply_delta` for one or more imported deltas, on the device of `replica`."""
         if self.name == "float32":
             return deltas[-1].view(torch.float32)
-        output = allocate_on_device(self._parameter_count, replica.device)
+        output = replica if is_in_place else allocate_on_device(len(replica), replica.device)
         for delta in deltas:
             if replica.is_cpu:
                 replica = self._apply_on_cpu(replica, view_bytes(delta), output)
@@ -219,6 +223,22 @@ class ReplicaCodec:
             else:
                 replica = self.apply_with_torch(replica, delta, output)
         return output
+
+    def rebuild_range(
+        self, replica: Tensor, deltas: Sequence[Tensor], start: int, stop: int
+    ) -> Tensor:
+        """Return `apply_deltas(replica, deltas)[start:stop]`, without the other values."""
+        size, bit_count = self.packing.block_size, self.packing.bit_count
+        alignment = math.lcm(size, GROUP_SIZE)
+        first = start - start % alignment
+        source, codec = replica[first : stop + -stop % alignment], copy.copy(self)
+        codec.packing = dataclasses.replace(self.packing, block_count=len(source) // size)
+        codec._scales_size = 2 * codec.packing.block_count
+        scales = slice(2 * first // size, 2 * first // size + codec._scales_size)
+        offset = self._scales_size + first * bit_count // 8
+        codes = slice(offset, offset + codec.packing.packed_size)
+        parts = [torch.cat([delta[scales], delta[codes]]) for delta in deltas]
+        return codec.apply_deltas(source, parts)[start - first : stop - first]
 
     def apply_with_torch(self, replica: Tensor, delta: Tensor, output: Tensor) -> Tensor:
         """Write the next replica to `output`, on any device, with the bits of the CPU's kernel."""

@@ -4,7 +4,7 @@ from stagewise.config import ClusterConfig, ModelConfig, RunConfig
 from stagewise.coordinator.health import POLL_SECONDS
 from stagewise.deployment.limits import check_limits
 from stagewise.deployment.settings import SettingError, format_value
-from stagewise.model.layout import create_layout
+from stagewise.model.layout import create_layout, find_layer_count_error
 from stagewise.protocol.framing import MAX_FRAME_BYTES
 from stagewise.protocol.settings import FIXED_KEY_PREFIXES, flatten_config
 
@@ -63,13 +63,8 @@ def check_continuation(existing: RunConfig, requested: RunConfig) -> None:
 
 
 def _check_model(model: ModelConfig) -> None:
-    if model.layer_count < model.stage_count:
-        raise SettingError(
-            "model.layer_count",
-            model.layer_count,
-            f"each stage needs a layer. Use at least model.stage_count = {model.stage_count}, "
-            "or lower model.stage_count.",
-        )
+    if (remedy := find_layer_count_error(model)) is not None:
+        raise SettingError("model.layer_count", model.layer_count, remedy)
     if model.hidden_size % (2 * model.head_count):
         raise SettingError(
             "model.hidden_size",

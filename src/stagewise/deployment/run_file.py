@@ -38,6 +38,8 @@ DERIVED_KEY_PREFIXES = (
     "cluster.coordinators",
     "cluster.verifiers",
 )
+NEW_RUN_DEFAULTS: Settings = {"model": {"stage_layer_counts": "balanced"}}
+"""A ledger or a run file of an earlier release omits these keys, and gets the section's default."""
 # The default rate suits small models with random weights, and would ruin trained ones.
 CHECKPOINT_DEFAULTS: Settings = {"optimizer": {"learning_rate": 2e-4}}
 MAX_DEFAULT_SEQUENCE_LENGTH = 1024
@@ -58,7 +60,7 @@ def load_config(
     explicit = read_settings(path) if path else {}
     for override in overrides:
         explicit = _merge_settings(explicit, _resolve_paths(parse_override(override), Path.cwd()))
-    settings = msgspec.to_builtins(base) if base else {}
+    settings = msgspec.to_builtins(base) if base else NEW_RUN_DEFAULTS
     if preset:
         settings = _merge_settings(settings, read_settings(PRESET_DIRECTORY / f"{preset}.toml"))
     settings = _merge_settings(settings, explicit)
@@ -110,7 +112,8 @@ def read_stored_config(path: Path, bundle_file: Path | None = None) -> RunConfig
         prefixes = (*defaults, *DERIVED_KEY_PREFIXES)
         defaults = {key: value for key, value in derived.items() if key.startswith(prefixes)}
         if defaults.pop("model.checkpoint") is None:
-            defaults = {key: defaults[key] for key in defaults if not key.startswith("model.")}
+            shape_keys = {key for key in defaults if key.startswith("model.")} - set(prefixes)
+            defaults = {key: defaults[key] for key in defaults.keys() - shape_keys}
     return convert_settings(_merge_settings(group_sections(defaults), read_settings(path)))
 
 

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import abc
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from stagewise.model.parameters import Parameter
@@ -38,13 +38,14 @@ class PassContext:
     """The forward pass appends what the backward pass pops."""
     labels: Array | None = None
     totals: Mapping[str, Array] | None = None
-    """The weight gradient. If None, the backward pass lists its operands in `deferred`."""
-    deferred: list[tuple[Weight, Sequence[Array]]] = field(default_factory=list)
+    """The weight gradient, to which the backward pass adds."""
+    deferred: list[tuple[Weight, Sequence[Array]]] | None = None
+    """If set, the backward pass lists the weight gradient's operands here instead."""
 
     def add_gradient(self, weight: Weight, *operands: Array) -> None:
-        if self.totals is None:
+        if self.deferred is not None:
             self.deferred.append((weight, operands))
-        else:
+        elif self.totals is not None:
             weight.add_gradient(
                 self.backend, self.totals[weight.key], operands, self.sequence_count
             )

@@ -7,7 +7,7 @@ the order of its keys. No result depends on the back end, the batches or the ord
 Intermediate tensors are saved up to `MAX_SAVED_BYTES`. Of further microbatches only the arguments
 are kept, on the CPU, which makes the device's memory independent of the share. Their backward pass
 repeats the forward pass, and extends a partial sum of the weight gradient. Both passes are repeated
-once more only if the final keys do not start with those of that sum.
+once more only for the final keys that are not a prefix of that sum.
 """
 
 import copy
@@ -22,7 +22,8 @@ from torch import Tensor
 from stagewise.exact.selection import select_backend
 from stagewise.model.layout import StageLayout
 from stagewise.model.memory import MAX_SAVED_BYTES, estimate_saved_bytes
-from stagewise.model.passes import PreparedWeights, StagePasses, prepare_weights
+from stagewise.model.offloaded_sum import OffloadedSum
+from stagewise.model.passes import FlatWeights, PreparedWeights, StagePasses, prepare_weights
 from stagewise.model.tensor_store import TensorStore
 from stagewise.numerics.devices import allocate_on_device, copy_to_host
 
@@ -33,7 +34,7 @@ a narrow model then stay in the cache, and a wide model makes few passes over it
 
 class _PartialSum(NamedTuple):
     keys: list[int]
-    flat: Tensor
+    flat: Tensor | OffloadedSum
 
 
 class StageExecutor:
@@ -66,7 +67,7 @@ class StageExecutor:
         self.max_saved_count = MAX_SAVED_BYTES // estimate_saved_bytes(layout)
         self.clear()
 
-    def prepare_weights(self, flat: Tensor) -> PreparedWeights:
+    def prepare_weights(self, flat: FlatWeights) -> PreparedWeights:
         """Quantize `flat` for this executor and its siblings. The result does not reference it."""
         return prepare_weights(self.layout, self.backend, flat)
 
@@ -102,6 +103,8 @@ class StageExecutor:
         self._forward_arguments = TensorStore("forward", torch.cat)
         self._backward_arguments = TensorStore("backward", torch.cat)
         self._non_finite_forward_keys, self._non_finite_backward_keys = set[int](), set[int]()
+        self.sums_in_backward_pass = True
+        """If false, `run_backward` needs no memory for a sum, and a later sum repeats the passes."""
         self.discard_partial_sum()
 
     def release_intermediates(self) -> None:
@@ -118,8 +121,10 @@ class StageExecutor:
         self._saved_keys.difference_update(keys)
 
     def has_sum_on_device(self) -> bool:
-        partial_sum = self._partial_sum
-        return partial_sum is not None and partial_sum.flat.device.type == self.device.type
+        return self._partial_sum is not None and isinstance(self._partial_sum.flat, Tensor)
+
+    def has_offloaded_sum(self) -> bool:
+        return self._partial_sum is not None and not self.has_sum_on_device()
 
     def discard_partial_sum(self) -> None:
         self._partial_sum: _PartialSum | None = None
@@ -128,9 +133,8 @@ class StageExecutor:
 
     def offload_partial_sum(self) -> None:
         """Keep the sum of `add_weight_gradient` on the CPU until it is extended."""
-        if self._partial_sum is not None:
-            keys, flat = self._partial_sum
-            self._partial_sum = _PartialSum(keys, copy_to_host(flat))
+        if self._partial_sum is not None and isinstance(flat := self._partial_sum.flat, Tensor):
+            self._partial_sum = self._partial_sum._replace(flat=OffloadedSum(self.layout, flat))
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         """Return activations [batch, tokens, hidden], or losses [batch, tokens] at the last stage.
@@ -179,13 +183,13 @@ class StageExecutor:
         summed_keys = self._get_summed_keys()
         if summed_keys != list(keys[: len(summed_keys)]):
             self._partial_sum, summed_keys = None, []
-        flat = self._take_extended_sum(keys[len(summed_keys) :]).flat
+        _, flat = self._take_extended_sum(keys[len(summed_keys) :])
         self._deferred_keys.clear()
         return flat if self._non_finite_backward_keys.isdisjoint(keys) else flat.fill_(torch.nan)
 
     def add_weight_gradient(self, keys: Sequence[int]) -> None:
         """Append those of `keys` to the partial sum that it does not hold."""
-        self._partial_sum = self._take_extended_sum(self._select_unsummed_keys(keys))
+        self._partial_sum = _PartialSum(*self._take_extended_sum(self._select_unsummed_keys(keys)))
 
     def _get_summed_keys(self) -> list[int]:
         return [] if self._partial_sum is None else self._partial_sum.keys
@@ -194,19 +198,20 @@ class StageExecutor:
         summed_keys = set(self._get_summed_keys())
         return [key for key in keys if key not in summed_keys]
 
-    def _take_extended_sum(self, keys: Sequence[int]) -> _PartialSum:
+    def _take_extended_sum(self, keys: Sequence[int]) -> tuple[list[int], Tensor]:
         """Take the stored sum, so that an error cannot leave a part of a microbatch in it."""
         partial_sum, self._partial_sum = self._partial_sum, None
         if partial_sum is None:
             zeros = allocate_on_device(self.layout.parameter_count, self.device).zero_()
             partial_sum = _PartialSum([], zeros)
-        flat = partial_sum.flat.to(self.device)
+        if isinstance(flat := partial_sum.flat, OffloadedSum):
+            flat = flat.copy_to_device(self.device)
         for part in self._partition_keys(keys, self._chunk_size):
             if keys[part.start] in self._saved_keys:
                 self._saved.add_weight_gradient(keys[part], flat)
             else:
                 self._run_unsaved_backward(keys[part], flat)
-        return _PartialSum([*partial_sum.keys, *keys], flat)
+        return [*partial_sum.keys, *keys], flat
 
     def _outdate_partial_sum(self, keys: Sequence[int]) -> None:
         if len(key_set := set(keys)) < len(keys):
@@ -230,6 +235,8 @@ class StageExecutor:
             gradient = self._saved.run_backward(self._get_weights(), keys, *arguments)
             self._deferred_keys.update(dict.fromkeys(keys))
             return gradient
+        if not self.sums_in_backward_pass:
+            return self._run_unsaved_backward(keys, None)
         deferred_keys = filter(self._saved_keys.__contains__, self._deferred_keys)
         summed_keys, flat = self._take_extended_sum(self._select_unsummed_keys(deferred_keys))
         gradient = self._run_unsaved_backward(keys, flat)
@@ -246,11 +253,15 @@ class StageExecutor:
         self._latest_forward[self._saved, *keys], outputs = self._repeat_forward(keys)
         return outputs
 
-    def _run_unsaved_backward(self, keys: Sequence[int], flat_total: Tensor) -> Tensor | None:
+    def _run_unsaved_backward(
+        self, keys: Sequence[int], flat_total: Tensor | None
+    ) -> Tensor | None:
         arguments = self._backward_arguments.gather_tensors(keys)
         passes = self._latest_forward.pop((self._saved, *keys), None)
         passes = passes or self._repeat_forward(keys)[0]
-        return passes.run_backward(self._get_weights(), keys, *arguments, flat_total=flat_total)
+        return passes.run_backward(
+            self._get_weights(), keys, *arguments, flat_total=flat_total, is_final=True
+        )
 
     def _get_weights(self) -> PreparedWeights:
         if self._weights is None:

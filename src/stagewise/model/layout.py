@@ -17,7 +17,7 @@ from stagewise.config import ModelConfig
 from stagewise.exact import MAX_PRODUCT_LENGTH
 from stagewise.model.architecture import create_stage_block, get_head_size, get_key_value_head_count
 from stagewise.model.blocks import Block, Weight
-from stagewise.model.parameters import Parameter
+from stagewise.model.parameters import Parameter, Role
 
 if TYPE_CHECKING:
     from torch import Tensor
@@ -72,6 +72,11 @@ class StageLayout:
     def parameter_count(self) -> int:
         return sum(self.sizes)
 
+    @property
+    def embedding_size(self) -> int:
+        """The flat vector starts with this many values of the embedding."""
+        return self.sizes[0] if self.is_first else 0
+
     def split(self, flat: Tensor) -> dict[str, Tensor]:
         """Return a view of `flat` for each parameter."""
         self._check_flat_shape(flat)
@@ -81,11 +86,14 @@ class StageLayout:
             for (name, shape), part in zip(self.shapes.items(), parts, strict=True)
         }
 
-    def split_weights(self, flat: Array) -> Iterator[tuple[Weight, Array]]:
-        """Yield each weight of `block` with its view of `flat`, a tensor or a back end's array."""
+    def split_weights(
+        self, flat: Array, role: Role | None = None
+    ) -> Iterator[tuple[Weight, Array]]:
+        """Yield each weight, or each with `role`, and its view of the tensor or array `flat`."""
         self._check_flat_shape(flat)
         for weight, positions in self._weight_positions:
-            yield weight, flat[positions].reshape(weight.shape)
+            if role is None or role is weight.parameters[0].role:
+                yield weight, flat[positions].reshape(weight.shape)
 
     def flatten(self, tensors: Mapping[str, Tensor]) -> Tensor:
         """Concatenate this stage's entries of `tensors` into a new float32 CPU vector."""
@@ -120,11 +128,8 @@ class StageLayout:
 
 def validate_model(model: ModelConfig) -> None:
     """Raise ValueError if the sizes in `model` are inconsistent with each other."""
-    if model.layer_count < model.stage_count:
-        raise ValueError(
-            f"model.layer_count ({model.layer_count}) must be at least "
-            f"model.stage_count ({model.stage_count})"
-        )
+    if (remedy := find_layer_count_error(model)) is not None:
+        raise ValueError(f"model.layer_count ({model.layer_count}): {remedy}")
     if model.hidden_size % (2 * model.head_count):
         raise ValueError(
             f"model.hidden_size ({model.hidden_size}) must be an even multiple of "
@@ -148,27 +153,64 @@ def validate_model(model: ModelConfig) -> None:
             raise ValueError(f"{name} ({length}) must be at most {MAX_PRODUCT_LENGTH}")
 
 
+def find_layer_count_error(model: ModelConfig) -> str | None:
+    """Return why the layers cannot be divided among the stages, with the remedy."""
+    counts = model.stage_layer_counts
+    if isinstance(counts, str):
+        if model.layer_count >= model.stage_count:
+            return None
+        return (
+            f"each stage needs a layer. Use at least model.stage_count = {model.stage_count}, "
+            "or lower model.stage_count."
+        )
+    if (len(counts), sum(counts)) == (model.stage_count, model.layer_count) and all(counts[1:-1]):
+        return None
+    return (
+        f"model.stage_layer_counts = {list(counts)} must have this sum, and one item for each of "
+        f"model.stage_count = {model.stage_count} stages. Only the first and the last may be 0."
+    )
+
+
 def list_smallest_stages(model: ModelConfig) -> list[int]:
-    """Return the indices of the stages with the fewest parameters."""
-    counts = [create_layout(model, index).parameter_count for index in range(model.stage_count)]
-    return [index for index, count in enumerate(counts) if count == min(counts)]
+    """Return the indices of the stages with the fewest parameters, among those with a layer."""
+    layouts = [create_layout(model, index) for index in range(model.stage_count)]
+    counts = {item.stage_index: item.parameter_count for item in layouts if item.layer_indices}
+    return [index for index, count in counts.items() if count == min(counts.values())]
 
 
 @cache
 def create_layout(model: ModelConfig, stage_index: int) -> StageLayout:
-    """Return the layout of one stage.
-
-    If `stage_count` does not divide `layer_count`, the extra layers go to stages 1, 2, ... first,
-    because the first and last stages also hold the embedding and the head.
-    """
     validate_model(model)
     if not 0 <= stage_index < model.stage_count:
         raise ValueError(f"stage_index ({stage_index}) must be in [0, {model.stage_count})")
+    counts = count_stage_layers(model)
+    start = sum(counts[:stage_index])
+    return StageLayout(model, stage_index, range(start, start + counts[stage_index]))
+
+
+@cache
+def count_stage_layers(model: ModelConfig) -> tuple[int, ...]:
+    """Resolve `model.stage_layer_counts`. Stored weights depend on the result.
+
+    `even` gives the remainder to stages 1, 2, ... first. `balanced` then moves layers from the
+    largest stage to the smallest, while that brings their parameter counts closer.
+    """
+    if not isinstance(model.stage_layer_counts, str):
+        return model.stage_layer_counts
+    indices = range(model.stage_count)
     base_count, extra_count = divmod(model.layer_count, model.stage_count)
     first_larger_stage = 1 if extra_count <= model.stage_count - 2 else 0
+    counts = [base_count + (0 <= index - first_larger_stage < extra_count) for index in indices]
 
-    def get_first_layer(index: int) -> int:
-        return index * base_count + min(max(index - first_larger_stage, 0), extra_count)
+    @cache
+    def count_parameters(stage_index: int, layer_count: int) -> int:
+        return StageLayout(model, stage_index, range(layer_count)).parameter_count
 
-    layer_indices = range(get_first_layer(stage_index), get_first_layer(stage_index + 1))
-    return StageLayout(model, stage_index, layer_indices)
+    while model.stage_layer_counts == "balanced":
+        sizes = [(count_parameters(index, counts[index]), index) for index in indices]
+        (size, source), (_, target) = max(item for item in sizes if counts[item[1]]), min(sizes)
+        if count_parameters(target, counts[target] + 1) >= size:
+            break
+        counts[source] -= 1
+        counts[target] += 1
+    return tuple(counts)

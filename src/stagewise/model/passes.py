@@ -7,6 +7,7 @@ import functools
 import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Protocol
 
 import torch
 from torch import Tensor
@@ -15,11 +16,20 @@ from stagewise.exact.backend import Array, AttentionPlan, Backend, PreparedMatri
 from stagewise.exact.primitives import flush_small, sum_rows
 from stagewise.model.blocks import PassContext, Weight
 from stagewise.model.layout import StageLayout
-from stagewise.model.parameters import HEAD_NAME, Role
+from stagewise.model.parameters import Role
 from stagewise.model.rotary import compute_rotary_angles, compute_rotary_tables
 from stagewise.model.tensor_store import TensorStore
 
 CENTER_ROW_COUNT = 256
+
+
+class FlatWeights(Protocol):
+    """A stage's flat vector, or an object that computes ranges of it on demand."""
+
+    @property
+    def shape(self) -> tuple[int, ...]: ...
+
+    def __getitem__(self, positions: slice, /) -> Tensor: ...
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,24 +41,28 @@ class PreparedWeights:
     values: dict[str, Array | PreparedMatrix]
 
 
-def prepare_weights(layout: StageLayout, backend: Backend, flat: Tensor) -> PreparedWeights:
-    """If `flat` is on another device, it is transferred one weight at a time."""
+def prepare_weights(layout: StageLayout, backend: Backend, flat: FlatWeights) -> PreparedWeights:
+    """`flat` is read, and transferred from another device, one weight at a time."""
     values = {}
-    head_center = _compute_center(layout.split(flat)[HEAD_NAME]) if layout.is_last else None
+    head_center = _compute_center(layout, flat) if layout.is_last else None
     for weight, view in layout.split_weights(flat):
         tensor = view - head_center if weight.parameters[0].role is Role.HEAD else view
         values[weight.key] = weight.prepare_values(backend, backend.import_tensor(tensor))
+        del view, tensor
     return PreparedWeights(layout, backend, values)
 
 
-def _compute_center(head: Tensor) -> Tensor:
-    """Return the mean of a sample of the rows. Its subtraction changes no loss and no gradient.
+def _compute_center(layout: StageLayout, flat: FlatWeights) -> Tensor:
+    """Return the mean of some rows of the head. Its subtraction changes no loss or gradient.
 
     The rows of a trained head share a large component, which would multiply the sum of the rounding
     errors of a token's logit gradients. See journal/exact-arithmetic.md.
     """
-    sample = head[:: -(-len(head) // CENTER_ROW_COUNT)].detach().cpu()
-    return flush_small(sum_rows(sample.T) * (1 / len(sample))).T.to(head.device)
+    stride = -(-layout.model.vocabulary_size // CENTER_ROW_COUNT)
+    chunks = layout.split_weights(flat, Role.HEAD)
+    sample = torch.cat([rows[-item.rows.start % stride :: stride].clone() for item, rows in chunks])
+    sums = sum_rows(sample.detach().cpu().T)
+    return flush_small(sums * (1 / len(sample))).T.to(sample.device)
 
 
 @functools.lru_cache
@@ -93,16 +107,20 @@ class StagePasses:
         output_gradients: Tensor | None = None,
         *,
         flat_total: Tensor | None = None,
+        is_final: bool = False,
     ) -> Tensor | None:
-        """With `flat_total`, add the weight gradient at once, and free the saved tensors."""
+        """If `is_final`, free the saved tensors, and add the weight gradient to any `flat_total`."""
         saved = list(self._activations.gather_tensors(keys))
         context = PassContext(self._backend, self._attention_plan, weights.values, len(keys), saved)
         if flat_total is not None:
             context.totals = self._split_total(flat_total)
+        if is_final:
             self.discard_keys(keys)
+        else:
+            context.deferred = []
         gradient = None if output_gradients is None else self._import_rows(output_gradients)
         gradient = self._layout.block.run_backward(context, gradient)
-        if flat_total is None:
+        if context.deferred is not None:
             self._operand_counts = [(weight, len(arrays)) for weight, arrays in context.deferred]
             operands = [array for _, arrays in context.deferred for array in arrays]
             self._gradient_operands.save_tensors(keys, operands)

@@ -3,15 +3,18 @@
 import ctypes
 import functools
 import sys
-from concurrent.futures import Future
+from collections.abc import Callable
+from concurrent.futures import Future, wait
 
 import torch
 from torch import Tensor
 
 from stagewise.numerics.buffers import allocate_floats
-from stagewise.numerics.parallel import run_in_background
+from stagewise.numerics.parallel import Result, run_in_background
 
 CU_CTX_SCHED_BLOCKING_SYNC = 4
+MAX_PINNED_BYTES = 1 << 27
+"""PyTorch rounds a pinned buffer up to a power of two, and keeps it until the process ends."""
 
 
 def set_current_device(device: torch.device) -> None:
@@ -29,6 +32,11 @@ def _disable_busy_waiting(device_index: int) -> None:
     driver.cuDevicePrimaryCtxSetFlags_v2(device_index, CU_CTX_SCHED_BLOCKING_SYNC)
 
 
+def has_device_memory(device: torch.device) -> bool:
+    """Return whether the memory of `device` is separate from the system's."""
+    return device.type == "cuda"
+
+
 def allocate_on_device(count: int, device: torch.device) -> Tensor:
     """Return `count` uninitialized float32 values."""
     return allocate_floats(count) if device.type == "cpu" else torch.empty(count, device=device)
@@ -38,22 +46,25 @@ def copy_to_host(tensor: Tensor) -> Tensor:
     """Return `tensor` on the CPU. A CPU tensor is not copied."""
     if not tensor.is_cuda:
         return tensor.cpu()
+    if tensor.nbytes > MAX_PINNED_BYTES:
+        return allocate_floats(tensor.numel(), tensor.dtype).view(tensor.shape).copy_(tensor)
     # PyTorch reuses pinned buffers, which saves the page faults and the driver's staging copy.
     return torch.empty(tensor.shape, dtype=tensor.dtype, pin_memory=True).copy_(tensor)
 
 
-def start_host_copy(tensor: Tensor) -> Future[Tensor]:
-    """Run `copy_to_host` beside later operations on the device. They must not modify `tensor`."""
-    if not tensor.is_cuda:
-        result = Future[Tensor]()
-        result.set_result(tensor.cpu())
-        return result
-    stream = torch.cuda.Stream(tensor.device)
-    stream.wait_stream(torch.cuda.current_stream(tensor.device))
+def run_on_side_stream(function: Callable[[], Result], device: torch.device) -> Future[Result]:
+    """Start `function` after the earlier operations on `device`, and beside the later ones."""
+    if device.type == "cpu":
+        return run_in_background(function)
+    if device.type != "cuda":  # MPS does not support concurrent calls.
+        wait([future := run_in_background(function)])
+        return future
+    stream = torch.cuda.Stream(device)
+    stream.wait_stream(torch.cuda.current_stream(device))
 
-    def copy_on_stream() -> Tensor:
-        set_current_device(tensor.device)
+    def run_on_stream() -> Result:
+        set_current_device(device)
         with torch.cuda.stream(stream):
-            return copy_to_host(tensor)
+            return function()
 
-    return run_in_background(copy_on_stream)
+    return run_in_background(run_on_stream)

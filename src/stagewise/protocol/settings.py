@@ -23,6 +23,7 @@ NODE_KEY_PREFIXES = (HISTORY_KEY, "model.checkpoint", "data.", "cluster.", "moni
 FIXED_KEY_PREFIXES = ("model.", "training.seed", "compression.weights")
 """The stored weights, their replicas and the sample IDs in the ledger depend on these keys."""
 STORED_RUN_DEFAULTS: SettingValues = {
+    "model.stage_layer_counts": "even",
     "training.max_steps_in_flight": 1,
     "optimizer.name": "adamw",
     "optimizer.gradient_fraction": 0.0,

@@ -22,5 +22,5 @@ class PassCounter:
 
 
 def count_pass_flops(layout: StageLayout) -> int:
-    matrix_size = layout.parameter_count - layout.is_first * layout.sizes[0]
+    matrix_size = layout.parameter_count - layout.embedding_size
     return 2 * matrix_size * layout.model.sequence_length

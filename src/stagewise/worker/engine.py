@@ -8,7 +8,7 @@ See journal/repeated-computation.md.
 
 import itertools
 import logging
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,7 +18,7 @@ from stagewise.config import CompressionConfig
 from stagewise.exact.selection import describe_backend
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
-from stagewise.numerics.devices import set_current_device
+from stagewise.numerics.devices import has_device_memory, set_current_device
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import (
@@ -47,7 +47,8 @@ from stagewise.worker.attempt import WorkerAttempt
 from stagewise.worker.costs import SELF_TEST_PASS_COUNT, PassCounter
 from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.health import DeviceHealth
-from stagewise.worker.memory import MAX_GRADIENT_COUNT, estimate_cache_bytes
+from stagewise.worker.memory import MAX_OFFLOADED_COUNT, count_min_device_sums
+from stagewise.worker.partial_sums import evict_sum
 from stagewise.worker.repetition import MAX_BATCH_TOKEN_COUNT, Repetition
 from stagewise.worker.replicas import ReplicaStore
 from stagewise.worker.results import create_codecs, format_results
@@ -110,7 +111,8 @@ class Engine:
         """The microbatches for which the machine had memory when it was last measured."""
         self._executor = executor
         self._replicas = ReplicaStore(self.codecs.replica, executor.device, self.counter)
-        self._replicas.measure_spare_bytes = measure_spare_bytes
+        self._measure_spare_bytes = measure_spare_bytes
+        self._has_device_memory = has_device_memory(executor.device)
         self._health = DeviceHealth(executor.device, MAX_SHARE_SIZE)
         self._self_test = SelfTest(executor, compression)
         self._attempts: dict[AttemptId, WorkerAttempt] = {}
@@ -179,7 +181,8 @@ class Engine:
             case TakeOver():
                 self._open_attempt(request)
                 has_backward = request.operands.output_gradients is not None
-                self._load_attempt(request.attempt, is_summing=has_backward).take_over(request)
+                is_summing = has_backward and self._plan_backward_pass(request.attempt)
+                self._load_attempt(request.attempt, is_summing).take_over(request)
             case AddGradient():
                 self._load_attempt(request.attempt, is_summing=True).add_gradient(request)
             case Upload():
@@ -194,6 +197,9 @@ class Engine:
             case WeightsDelta():
                 self._replicas.apply_delta(request)
             case WeightsChunk():
+                if self._replicas.is_large:  # The download needs their memory.
+                    for attempt in self._attempts.values():
+                        attempt.executor.discard_partial_sum()
                 self._replicas.append_chunk(request)
             case StrikeNotice():
                 if request.strike_count > self._strike_count:
@@ -219,7 +225,8 @@ class Engine:
         return self._create_replies(tasks, results)
 
     def _run_backward(self, tasks: Sequence[Backward]) -> list[Tensors]:
-        results = self._load_attempt(tasks[0].attempt, is_summing=True).run_backward(
+        is_summing = self._plan_backward_pass(tasks[0].attempt)
+        results = self._load_attempt(tasks[0].attempt, is_summing).run_backward(
             [key for task in tasks for key in task.microbatches],
             [payload for task in tasks for payload in task.output_gradients],
         )
@@ -352,18 +359,34 @@ class Engine:
         self._loaded_executor.unload_weights()
         self._loaded_executor = executor
         if self._replicas.is_large:
-            others = [
-                item
-                for item in self._iterate_executors()
-                if item.has_sum_on_device() and not (is_summing and item is executor)
-            ]
-            while len(others) + is_summing > MAX_GRADIENT_COUNT:
-                others.pop(0).offload_partial_sum()
-            cache_bytes = estimate_cache_bytes(self.codecs.layout, len(others) + is_summing)
-            self._replicas.max_cache_bytes = cache_bytes
+            incoming, sum_bytes = executor if is_summing else None, self.codecs.replica.full_size
+            max_offloaded_count = MAX_OFFLOADED_COUNT * self._has_device_memory
+            unused_bytes = self._measure_unused_bytes(incoming)
+            while unused_bytes < 0:
+                evict_sum(incoming, *self._list_executors(), max_offloaded_count)
+                unused_bytes += sum_bytes
+            self._replicas.max_cache_bytes = unused_bytes
         executor.load_weights(self._replicas.prepare_weights(replica_hash, executor, is_second))
 
-    def _iterate_executors(self) -> Iterator[StageExecutor]:
-        yield from (attempt.executor for attempt in self._attempts.values())
-        if self._audit_sum is not None:
-            yield from (repetition.executor for repetition in self._audit_sum.repetitions)
+    def _plan_backward_pass(self, attempt_id: AttemptId) -> bool:
+        """Return whether the pass extends a sum. It evicts none, because passes interleave.
+
+        Repeating a share's passes at its upload costs less than a few transfers of a sum.
+        """
+        executor = self._get_attempt(attempt_id).executor
+        if self._replicas.is_large and self._measure_unused_bytes(executor) < 0:
+            executor.sums_in_backward_pass = False
+        return executor.sums_in_backward_pass
+
+    def _measure_unused_bytes(self, incoming: StageExecutor | None) -> int:
+        """Return what the device's sums, with that of `incoming`, leave for prepared versions."""
+        executors = itertools.chain(*self._list_executors())
+        count = sum(item.has_sum_on_device() for item in executors if item is not incoming)
+        count += (incoming is not None) - count_min_device_sums(self._has_device_memory)
+        return self._measure_spare_bytes() - count * self.codecs.replica.full_size
+
+    def _list_executors(self) -> tuple[list[StageExecutor], list[StageExecutor]]:
+        """Return those of the open attempts, and those of the open audit."""
+        repetitions = [] if self._audit_sum is None else self._audit_sum.repetitions
+        own = [attempt.executor for attempt in self._attempts.values()]
+        return own, [repetition.executor for repetition in repetitions]

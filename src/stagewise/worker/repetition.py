@@ -21,8 +21,6 @@ class Repetition:
     """Runs each pass once, and keeps nothing but the sum of `summed_count` weight gradients."""
 
     def __init__(self, executor: StageExecutor, codecs: StageCodecs, counter: PassCounter) -> None:
-        # No other pass runs between these, so any stage can afford one saved microbatch.
-        executor.max_saved_count = max(executor.max_saved_count, 1)
         self.executor = executor
         self.summed_count = 0
         self._codecs, self._counter = codecs, counter
@@ -30,7 +28,8 @@ class Repetition:
     def run_passes(self, operands: Operands, is_summed: bool) -> PassDigests:
         executor, codecs, digests = self.executor, self._codecs, PassDigests([], [])
         max_size = MAX_BATCH_TOKEN_COUNT // codecs.layout.model.sequence_length
-        batch_size = min(executor.max_saved_count, max(max_size, 1))
+        batch_size = max(min(executor.max_saved_count, max_size), 1)
+        executor.sums_in_backward_pass = is_summed
         all_keys = range(self.summed_count, self.summed_count + len(operands.inputs))
         for start in range(0, len(all_keys), batch_size):
             rows = slice(start, start + batch_size)

@@ -1,33 +1,38 @@
 """The recent versions of a stage's weights on a worker's device, each checked against its hash.
 
-Five versions of a large stage would fill a GPU. Only the oldest must therefore be a float32 tensor,
-and the others are rebuilt from their deltas. Passes use prepared weights, which all attempts and
-audits share. A large version is used while another thread hashes it. A mismatch then fails the
-first request after the hash is known.
+Two float32 versions of a large stage would fill half of a small GPU. Only the oldest is therefore a
+tensor, which advances in place, and the others are rebuilt from their deltas one range at a time.
+Passes use prepared weights, which all attempts and audits share. A large version is used while
+another thread hashes it. A mismatch then fails the first request after the hash is known.
 """
 
 import math
 import weakref
-from collections.abc import Callable
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from dataclasses import dataclass
+from typing import NamedTuple
 
+import blake3
 import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.model.passes import PreparedWeights
-from stagewise.numerics.devices import copy_to_host, start_host_copy
-from stagewise.numerics.parallel import run_in_background
+from stagewise.numerics.buffers import allocate_floats
+from stagewise.numerics.devices import copy_to_host, run_on_side_stream
+from stagewise.numerics.parallel import get_thread_count
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import DeltaPart, Ready, WeightsChunk, WeightsDelta
 from stagewise.worker.costs import ENCODING_PASS_COUNT, PREPARATION_PASS_COUNT, PassCounter
 from stagewise.worker.memory import estimate_prepared_bytes
 
 MIN_LARGE_REPLICA_BYTES = 1 << 27
+RANGE_SIZE = 1 << 23
+"""The values of a large version that are rebuilt and copied to the CPU at a time."""
 _INTEGER_TYPES = {
     item.itemsize: item for item in (torch.int8, torch.int16, torch.int32, torch.int64)
 }
@@ -49,13 +54,37 @@ class _Version:
         return ancestor, [*deltas, self.source[1]]
 
 
-class _HashCheck:
-    """Copies a replica to the CPU and hashes it, in other threads."""
+@dataclass(frozen=True)
+class _RangeReader:
+    """The `FlatWeights` of `base` after `deltas`."""
 
-    def __init__(self, values: Tensor, expected_hash: str) -> None:
-        self.expected_hash = expected_hash
-        self.host_copy = host_copy = start_host_copy(values)
-        self.actual_hash = run_in_background(lambda: hash_weights(host_copy.result()))
+    codec: ReplicaCodec
+    base: Tensor
+    deltas: list[Tensor]
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self.base.shape
+
+    def __getitem__(self, positions: slice) -> Tensor:
+        if not self.deltas:
+            return self.base[positions]
+        return self.codec.rebuild_range(self.base, self.deltas, positions.start, positions.stop)
+
+    def list_ranges(self) -> list[slice]:
+        return [slice(start, start + RANGE_SIZE) for start in range(0, len(self.base), RANGE_SIZE)]
+
+    def compute_hash(self) -> str:
+        """Return the result of `hash_weights`."""
+        hasher = blake3.blake3(max_threads=get_thread_count() if len(self.base) > RANGE_SIZE else 1)
+        for positions in self.list_ranges():
+            hasher.update(self.codec.encode_full(copy_to_host(self[positions])))
+        return hasher.hexdigest()
+
+
+class _HashCheck(NamedTuple):
+    expected_hash: str
+    actual_hash: Future[str]
 
 
 def _compute_checksums(item: object) -> object:
@@ -71,14 +100,12 @@ def _compute_checksums(item: object) -> object:
 class ReplicaStore:
     """It outlives connections, and so does an interrupted download.
 
-    `max_cache_bytes` plus the current result of `measure_spare_bytes` limits what can be rebuilt:
-    the prepared weights and the newest tensor.
+    `max_cache_bytes` limits the prepared weights other than the most recently used.
     """
 
     def __init__(self, codec: ReplicaCodec, device: torch.device, counter: PassCounter) -> None:
         self.is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
         self.max_cache_bytes: float = math.inf
-        self.measure_spare_bytes: Callable[[], int] = lambda: 0
         self._codec, self._device, self._counter = codec, device, counter
         self._keeps_deltas = codec.delta_size < codec.full_size
         self._versions: list[_Version] = []
@@ -106,15 +133,16 @@ class ReplicaStore:
         if self._check is not None and self._check.actual_hash.done():
             self._finish_check()
         version, size = self._find_version(replica_hash), self._estimate_bytes(executor.layout)
-        weights, values = self._prepared.pop((version, is_second), None), version.values
-        self._release_beyond(self.max_cache_bytes - size)
+        weights = self._prepared.pop((version, is_second), None)
+        while len(self._prepared) * size > self.max_cache_bytes:
+            del self._prepared[next(iter(self._prepared))]
         if weights is None:
-            values = self._rebuild_values(version) if values is None else values
+            reader = self._create_reader(version)
             self._counter.pass_count += PREPARATION_PASS_COUNT + ENCODING_PASS_COUNT * is_second
-            weights = executor.prepare_weights(values)
+            weights = executor.prepare_weights(reader if reader.deltas else reader.base)
             if is_second:
                 self._checksums[weights] = _compute_checksums(tuple(weights.values.values()))
-                self._compare_hashes(hash_weights(copy_to_host(values)), replica_hash)
+                self._compare_hashes(reader.compute_hash(), replica_hash)
         self._prepared[version, is_second] = weights
         return weights
 
@@ -127,21 +155,19 @@ class ReplicaStore:
         self._prepared = {}
 
     def export_newest(self) -> tuple[str, memoryview] | None:
-        """Return a hash and a full replica. A large one is available even after a device error."""
-        if self._check is not None:
-            return self._check.expected_hash, self._codec.encode_full(
-                self._check.host_copy.result()
-            )
+        """Return a hash and a full replica."""
         if not self._versions:
             return None
-        values = copy_to_host(self._rebuild_values(self._versions[0]))
+        reader = self._create_reader(self._versions[0])
+        values = allocate_floats(len(reader.base))
+        for positions in reader.list_ranges():
+            values[positions] = reader[positions]
         return self._versions[0].replica_hash, self._codec.encode_full(values)
 
     def append_delta_part(self, part: DeltaPart) -> None:
         self._delta_parts[part.offset :] = part.content
 
     def apply_delta(self, request: WeightsDelta) -> None:
-        """The new tensor may exceed `max_cache_bytes` until the next `prepare_weights`."""
         self._finish_check()
         self._counter.pass_count += ENCODING_PASS_COUNT
         content, self._delta_parts = self._delta_parts, bytearray()
@@ -152,28 +178,41 @@ class ReplicaStore:
         )
         retained = [newest, *self._versions[: request.retained_count - 1]]
         self._prepared = {key: item for key, item in self._prepared.items() if key[0] in retained}
-        self._release_beyond(self.max_cache_bytes)
-        self._versions, self._check = retained[1:], None
-        for version in reversed(retained):
-            if version.source and not (self._keeps_deltas and version.source[0] in retained):
-                version.values, version.source = self._rebuild_values(version), None
-        newest.values = values = self._rebuild_values(newest)
-        for version in self._versions:
-            if version.source:
-                version.values = None
+        # An error in place would leave a version half updated.
+        self._versions, self._check = [] if self.is_large else retained[1:], None
+        orphans = [
+            version
+            for version in reversed(retained)
+            if version.source and not (self._keeps_deltas and version.source[0] in retained)
+        ]
+        for version in orphans:
+            is_last_use = (
+                version is orphans[-1] and version.find_whole_ancestor()[0] not in retained
+            )
+            version.values = self._rebuild_values(version, self.is_large and is_last_use)
+            version.source = None
+        reader = self._create_reader(newest)
         if self.is_large:
-            self._check = _HashCheck(values, newest.replica_hash)
+            actual_hash = run_on_side_stream(reader.compute_hash, self._device)
+            self._check = _HashCheck(newest.replica_hash, actual_hash)
         else:
-            self._compare_hashes(hash_weights(values), newest.replica_hash)
+            for version in retained:
+                if version.source:
+                    version.values = reader.base if version is newest else None
+            self._compare_hashes(hash_weights(reader.base), newest.replica_hash)
         self._versions = retained
 
     def append_chunk(self, chunk: WeightsChunk) -> None:
         self._download_hash = chunk.replica_hash
-        self._download[chunk.offset :] = chunk.content
+        del self._download[chunk.offset :]
+        self._download += chunk.content
         if len(self._download) >= self._codec.full_size:
             content, self._download, self._download_hash = self._download, bytearray(), None
+            if self._check is not None:  # Its thread references the previous tensor.
+                wait([self._check.actual_hash])
             self._versions, self._prepared, self._check = [], {}, None
-            values = self._codec.decode_full(content)
+            check_payload_size("the full replica", len(content), self._codec.full_size)
+            values = torch.frombuffer(content, dtype=torch.float32)
             self._compare_hashes(hash_weights(values), chunk.replica_hash)
             self._versions = [_Version(chunk.replica_hash, values.to(self._device))]
 
@@ -183,26 +222,18 @@ class ReplicaStore:
                 return version
         raise RequestError("old_weights", f"the worker has no replica {replica_hash}")
 
-    def _rebuild_values(self, version: _Version) -> Tensor:
+    def _rebuild_values(self, version: _Version, is_in_place: bool = False) -> Tensor:
         base, deltas = version.find_whole_ancestor()
         assert base.values is not None
-        return self._codec.apply_deltas(base.values, deltas) if deltas else base.values
+        return self._codec.apply_deltas(base.values, deltas, is_in_place) if deltas else base.values
+
+    def _create_reader(self, version: _Version) -> _RangeReader:
+        """A small version is rebuilt whole, in fewer calls."""
+        base, deltas = version.find_whole_ancestor() if self.is_large else (version, [])
+        return _RangeReader(self._codec, self._rebuild_values(base), deltas)
 
     def _estimate_bytes(self, layout: StageLayout) -> int:
         return estimate_prepared_bytes(layout, has_device_memory=self._device.type != "cpu")
-
-    def _release_beyond(self, max_bytes: float) -> None:
-        """Release the newest tensor first, and then the least recently used prepared weights."""
-        if max_bytes == math.inf:
-            return
-        max_bytes += self.measure_spare_bytes()
-        sizes = [self._estimate_bytes(item.layout) for item in self._prepared.values()]
-        if self._versions[0].source and sum(sizes) + self._codec.full_size > max_bytes:
-            if self._check is not None:
-                wait([self._check.host_copy])
-            self._versions[0].values = None
-        while sizes and sum(sizes) > max_bytes:
-            del sizes[0], self._prepared[next(iter(self._prepared))]
 
     def _finish_check(self) -> None:
         if (check := self._check) is not None:

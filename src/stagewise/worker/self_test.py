@@ -4,6 +4,7 @@ import functools
 from typing import NamedTuple
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 
 from stagewise.codecs.floats import FLOAT_TYPES
@@ -11,6 +12,7 @@ from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import CompressionConfig, ModelConfig
+from stagewise.model.blocks import HEAD_CHUNK_SIZE
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.worker import Operands, UploadFormat
@@ -24,10 +26,11 @@ SHORT_SEQUENCE_LENGTH = 16
 
 
 class SeededTask:
-    """Random weights and operands for a stage."""
+    """Random weights and operands, for the parts of a stage that have distinct shapes."""
 
     def __init__(self, layout: StageLayout, compression: CompressionConfig) -> None:
-        self.layout, self._compression = layout, compression
+        self.layout = layout = _reduce_layout(layout)
+        self._compression = compression
         model, generator = layout.model, torch.Generator().manual_seed(0)
         self._weights = _draw_weights(layout, generator)
         shape = (1, model.sequence_length)
@@ -41,8 +44,8 @@ class SeededTask:
         self, executor: StageExecutor, upload_codec: str = DEFAULT_UPLOAD_CODEC
     ) -> list[bytes]:
         """Return the digests of the output, the input gradient and the upload."""
-        codecs = create_codecs(executor, self._compression)
-        repetition = Repetition(executor.create_sibling(), codecs, PassCounter())
+        executor = executor.create_variant(self.layout, executor.uses_reference_backend)
+        repetition = Repetition(executor, create_codecs(executor, self._compression), PassCounter())
         repetition.executor.load_weights(self._weights)
         outputs, input_gradients = repetition.run_passes(self._operands, is_summed=True)
         upload = repetition.compute_upload_digest(UploadFormat(upload_codec, seed=0))
@@ -78,8 +81,7 @@ class SelfTest:
         """Raise `DeviceFaultError` unless the back end of `executor` returns the known digests."""
         task, digests = self._known
         codec = upload_format.codec if upload_format else DEFAULT_UPLOAD_CODEC
-        variant = executor.create_variant(task.layout, executor.uses_reference_backend)
-        if task.compute_digests(variant, codec) != digests[codec]:
+        if task.compute_digests(executor, codec) != digests[codec]:
             raise DeviceFaultError("a task with a known result gives another one")
 
 
@@ -90,6 +92,14 @@ def _create_known_task(
     task, executor = SeededTask(layout, compression), StageExecutor(layout, device, uses_reference)
     names = (*INTEGER_CODECS, *FLOAT_TYPES)
     return _KnownTask(task, {name: task.compute_digests(executor, name) for name in names})
+
+
+def _reduce_layout(layout: StageLayout) -> StageLayout:
+    """Keep one layer, and one chunk of the vocabulary with its remainder."""
+    size = layout.model.vocabulary_size
+    size = min(size, HEAD_CHUNK_SIZE + (size % HEAD_CHUNK_SIZE or HEAD_CHUNK_SIZE))
+    model = replace(layout.model, vocabulary_size=size)
+    return StageLayout(model, layout.stage_index, layout.layer_indices[:1])
 
 
 def _draw_weights(layout: StageLayout, generator: torch.Generator) -> Tensor:

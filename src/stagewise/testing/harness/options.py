@@ -42,7 +42,9 @@ def create_settings(
             fields.update(parse_override(override)["scenario"])
         else:
             config_overrides.append(override)
-    return load_config(overrides=config_overrides), msgspec.convert(fields, Scenario)
+    return load_config(overrides=config_overrides, base=RunConfig()), msgspec.convert(
+        fields, Scenario
+    )
 
 
 def configure_process() -> None:
