@@ -22,7 +22,7 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     stage_count: PositiveInt = 16
     layer_count: PositiveInt = 16
     stage_layer_counts: Literal["balanced", "even"] | tuple[NonNegativeInt, ...] = "even"
-    """The layers of each stage. A new run is `balanced`, which counts the embedding and the head."""
+    """The layers of each stage. `balanced` also counts the embedding and the head."""
     hidden_size: PositiveInt = 64
     intermediate_size: PositiveInt = 176
     head_count: PositiveInt = 4

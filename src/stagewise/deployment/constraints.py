@@ -17,7 +17,7 @@ FRAME_RESERVE_BYTES = 1 << 20
 
 def check_relations(config: RunConfig) -> None:
     check_limits(config)
-    _check_model(config.model)
+    check_model(config.model)
     _check_stage_size(config)
     _check_cluster(config.cluster)
     for key in ("warmup_steps", "decay_start_step"):
@@ -62,7 +62,7 @@ def check_continuation(existing: RunConfig, requested: RunConfig) -> None:
         )
 
 
-def _check_model(model: ModelConfig) -> None:
+def check_model(model: ModelConfig) -> None:
     if (remedy := find_layer_count_error(model)) is not None:
         raise SettingError("model.layer_count", model.layer_count, remedy)
     if model.hidden_size % (2 * model.head_count):

@@ -15,11 +15,13 @@ from typing import Any
 import msgspec
 
 from stagewise.config import ModelConfig, RunConfig
-from stagewise.deployment.constraints import check_relations
+from stagewise.deployment.constraints import check_model, check_relations
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.limits import check_limits
 from stagewise.deployment.settings import SettingError, Settings, convert_settings
 from stagewise.files import check_local_path
 from stagewise.model.errors import CheckpointError
+from stagewise.model.layout import count_stage_layers
 from stagewise.protocol.settings import (
     flatten_config,
     flatten_sections,
@@ -38,8 +40,6 @@ DERIVED_KEY_PREFIXES = (
     "cluster.coordinators",
     "cluster.verifiers",
 )
-NEW_RUN_DEFAULTS: Settings = {"model": {"stage_layer_counts": "balanced"}}
-"""A ledger or a run file of an earlier release omits these keys, and gets the section's default."""
 # The default rate suits small models with random weights, and would ruin trained ones.
 CHECKPOINT_DEFAULTS: Settings = {"optimizer": {"learning_rate": 2e-4}}
 MAX_DEFAULT_SEQUENCE_LENGTH = 1024
@@ -60,7 +60,7 @@ def load_config(
     explicit = read_settings(path) if path else {}
     for override in overrides:
         explicit = _merge_settings(explicit, _resolve_paths(parse_override(override), Path.cwd()))
-    settings = msgspec.to_builtins(base) if base else NEW_RUN_DEFAULTS
+    settings = msgspec.to_builtins(base) if base else {}
     if preset:
         settings = _merge_settings(settings, read_settings(PRESET_DIRECTORY / f"{preset}.toml"))
     settings = _merge_settings(settings, explicit)
@@ -78,12 +78,23 @@ def load_config(
             model = msgspec.structs.replace(model, sequence_length=_select_sequence_length(model))
         model = _apply_checkpoint_shape(model, explicit_keys, known_model)
         config = msgspec.structs.replace(config, model=model)
+    if (base is None or adds_checkpoint) and "stage_layer_counts" not in explicit.get("model", ()):
+        config = _balance_layers(config)
     check_relations(config)
     if config.model.checkpoint and known_model is None:
         from stagewise.model.parity import check_parity
 
         check_parity(config.model)
     return config
+
+
+def _balance_layers(config: RunConfig) -> RunConfig:
+    """Apply a new run's default. That of `ModelConfig` is for the ledgers of earlier releases."""
+    check_limits(config)
+    check_model(config.model)
+    model = msgspec.structs.replace(config.model, stage_layer_counts="balanced")
+    is_even = count_stage_layers(model) == count_stage_layers(config.model)
+    return config if is_even else msgspec.structs.replace(config, model=model)
 
 
 def _lower_default_rate(base: RunConfig) -> RunConfig:

@@ -104,7 +104,7 @@ class StageExecutor:
         self._backward_arguments = TensorStore("backward", torch.cat)
         self._non_finite_forward_keys, self._non_finite_backward_keys = set[int](), set[int]()
         self.sums_in_backward_pass = True
-        """If false, `run_backward` needs no memory for a sum, and a later sum repeats the passes."""
+        """If false, `run_backward` needs no memory for a sum, and a later sum repeats it."""
         self.discard_partial_sum()
 
     def release_intermediates(self) -> None:

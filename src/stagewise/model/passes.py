@@ -109,7 +109,7 @@ class StagePasses:
         flat_total: Tensor | None = None,
         is_final: bool = False,
     ) -> Tensor | None:
-        """If `is_final`, free the saved tensors, and add the weight gradient to any `flat_total`."""
+        """If `is_final`, free the saved tensors. Any `flat_total` then gets the weight gradient."""
         saved = list(self._activations.gather_tensors(keys))
         context = PassContext(self._backend, self._attention_plan, weights.values, len(keys), saved)
         if flat_total is not None:
