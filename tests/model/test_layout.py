@@ -6,7 +6,7 @@ import sys
 import pytest
 import torch
 
-from stagewise.config import ModelConfig
+from stagewise.config import ModelConfig, RunConfig
 from stagewise.deployment.run_file import load_config
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import count_stage_layers, create_layout
@@ -76,8 +76,15 @@ def test_balanced_layout_counts_the_embedding_and_the_head(stage_count, expected
 @pytest.mark.parametrize(("preset", "expected_count"), [("tiny", 1), ("home", 2), ("7b", 2)])
 def test_presets_have_equal_layer_counts(preset, expected_count):
     model = load_config(preset=preset).model
-    assert model.stage_layer_counts == "balanced"
     assert count_stage_layers(model) == (expected_count,) * 16
+
+
+def test_only_a_new_run_is_balanced_by_default():
+    overrides = ["model.stage_count=4", "model.layer_count=4", "model.vocabulary_size=2000"]
+    assert count_stage_layers(load_config(overrides=overrides).model) == (0, 2, 2, 0)
+    assert count_stage_layers(load_config(overrides=overrides, base=RunConfig()).model) == (1,) * 4
+    overrides.append("model.stage_layer_counts=[2, 1, 1, 0]")
+    assert count_stage_layers(load_config(overrides=overrides).model) == (2, 1, 1, 0)
 
 
 def test_offloaded_sum_keeps_only_the_nonzero_rows_of_the_embedding():
