@@ -11,7 +11,7 @@ from stagewise.adversaries.attacker import Attacker
 from stagewise.adversaries.base import AttackContext
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
-from stagewise.model.passes import PreparedWeights
+from stagewise.model.passes import FlatWeights, PreparedWeights
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -37,7 +37,8 @@ class AttackingExecutor(StageExecutor):
         self._corrupted_weights: PreparedWeights | None = None
         self._is_altered = False
 
-    def prepare_weights(self, flat: Tensor) -> _Replica:
+    def prepare_weights(self, flat: FlatWeights) -> _Replica:
+        flat = flat if isinstance(flat, Tensor) else flat[0 : self.layout.parameter_count]
         return _Replica(self.layout, self.backend, super().prepare_weights(flat).values, flat)
 
     def load_weights(self, weights: Tensor | PreparedWeights) -> None:
