@@ -49,9 +49,11 @@ It is now measured on a probe as a whole.
 Idle slow workers sent a whole link sample in every tenth attempt, and an audit behind one took 1.4 s of a step of 0.45 s. We first blamed the
 attacker of that test, and then the order of the replies. The whole sample now follows only a short one that was faster than predicted.
 
-Any lateness is a failure. That is simpler than the budget for pauses in 0.5.0, and worse for an unsteady honest worker:
-by calculation, one pause in each 60 working attempts gives backoffs of 4, 25, 157 and 512. The backoff must be that steep only because a
-late worker delays the step. Duplicating late tasks would remove that cost, and allow a mild one.
+At first, any lateness was a failure. By calculation, one pause in each 60 working attempts then gives backoffs of 4, 25, 157 and 512.
+We thought that only duplicated tasks could allow a milder rule. But a reply within the task timeout can be late only where the grace is shorter than that timeout,
+which is where a peer's repetition is cheap anyway. So one such pause in 48 attempts now costs 4 attempts.
+A leaky bucket for all failures would have had as many constants, and would let an attacker fail more often at first.
+The test still failed, with work in 148 of 2,000 attempts: two pauses had made the worker's device look slow. A pause is now no sample of speed.
 
 ## What no design can do
 

@@ -55,9 +55,9 @@ def test_transitions_follow_the_table(state):
     record = RECORDS[state]
     results = [add_strike(record, NOW), *(apply_event(record, event, NOW) for event in Outcome)]
     expected = {
-        State.EVICTED: [State.EVICTED] * 3,
-        State.UNVERIFIED: [State.UNVERIFIED, State.UNVERIFIED, State.ACTIVE],
-    }.get(state, [State.UNVERIFIED, State.UNVERIFIED, state])
+        State.EVICTED: [State.EVICTED] * 4,
+        State.UNVERIFIED: [State.UNVERIFIED, State.UNVERIFIED, State.ACTIVE, State.UNVERIFIED],
+    }.get(state, [State.UNVERIFIED, State.UNVERIFIED, state, state])
     assert get_state(record, NOW) is state
     assert [get_state(item, NOW) for item in results] == expected
     assert [decode_record(encode_record(item)) for item in results] == results
@@ -112,6 +112,16 @@ def test_p9_no_schedule_sustains_a_failure_in_every_400_attempts(quiet_count):
         record = apply_event(apply_event(record, Outcome.FAILURE, number), Outcome.PASS, number)
         failure_count += 1
     assert failure_count < 50_000 / 400
+
+
+@pytest.mark.parametrize("quiet_count", [0, 20, 44, 100])
+def test_p9_no_schedule_sustains_a_pause_in_every_40_attempts(quiet_count):
+    record, pause_count = WorkerRecord(), 0
+    while (number := record.backoff_end + quiet_count) < 50_000:
+        for event in (Outcome.FAILURE, Outcome.PAUSE, Outcome.PASS):
+            record = apply_event(record, event, number)
+        pause_count += 1
+    assert pause_count < 50_000 / 40
 
 
 def test_failure_does_not_end_the_probation():

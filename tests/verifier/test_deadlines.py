@@ -135,7 +135,6 @@ def test_slow_worker_and_worker_in_backoff_get_admitted_work_in_each_period():
     assert admitted_counts == [4, 4, 1, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each pause lengthens the backoff")
 def test_p5_worker_with_frequent_short_pauses_keeps_its_work():
     """It pauses for less than the task timeout, once in 60 attempts with admitted work."""
     pool, selected_count = create_pool(), 0

@@ -19,6 +19,8 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     backoff_end: int = 0
     """The first attempt after the last failure's backoff."""
     backoff_length: int = 0
+    next_pause_attempt: int = 0
+    """The first attempt in which a pause does not lengthen the backoff."""
 
 
 class _Version4Record(msgspec.Struct):

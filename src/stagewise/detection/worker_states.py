@@ -3,6 +3,7 @@
     State       Event    Next state
     any         Strike   UNVERIFIED, or EVICTED by the third unexpired strike
     verified    Failure  UNVERIFIED, with a longer backoff
+    UNVERIFIED  Pause    UNVERIFIED, with the shortest backoff, unless it has paused recently
     UNVERIFIED  Pass     PROBATION after a recent strike, else BACKOFF until it ends, else ACTIVE
 
 A `Pass` erases no strike, so an attacker gains nothing by alternating. Three strikes suffice,
@@ -25,6 +26,8 @@ PROBATION_ATTEMPTS = 20
 MIN_BACKOFF_ATTEMPTS, MAX_BACKOFF_ATTEMPTS = 4, 512
 BACKOFF_FACTOR = 8
 """A failure multiplies the backoff by this. `MAX_BACKOFF_ATTEMPTS` without one divide it again."""
+MIN_PAUSE_INTERVAL_ATTEMPTS = 48
+"""A hostile tenth of 480 workers can thus afford one pause in each attempt."""
 
 
 class State(enum.Enum):
@@ -65,6 +68,8 @@ class Outcome(enum.Enum):
     """A missed deadline, a task error or a disconnection. It cost time, and never evicts."""
     PASS = enum.auto()
     """A probe or a share that began after the last strike or failure has passed."""
+    PAUSE = enum.auto()
+    """The reply behind the last failure has arrived within `scheduling.task_timeout_seconds`."""
 
 
 Event = Strike | Outcome
@@ -89,6 +94,8 @@ def apply_event(record: WorkerRecord, event: Event, attempt_number: int) -> Work
             return _add_strike(record, strike, attempt_number)
         case State.UNVERIFIED, Outcome.PASS:
             return replace(record, is_verified=True)
+        case State.UNVERIFIED, Outcome.PAUSE if attempt_number >= record.next_pause_attempt:
+            return _shorten_backoff(record, attempt_number)
         case State.ACTIVE | State.PROBATION | State.BACKOFF, Outcome.FAILURE:
             return _start_backoff(record, attempt_number)
     return record
@@ -142,4 +149,13 @@ def _start_backoff(record: WorkerRecord, attempt_number: int) -> WorkerRecord:
     length = min(max(length, MIN_BACKOFF_ATTEMPTS), MAX_BACKOFF_ATTEMPTS)
     return replace(
         record, is_verified=False, backoff_end=attempt_number + length, backoff_length=length
+    )
+
+
+def _shorten_backoff(record: WorkerRecord, attempt_number: int) -> WorkerRecord:
+    return replace(
+        record,
+        backoff_end=min(record.backoff_end, attempt_number + MIN_BACKOFF_ATTEMPTS),
+        backoff_length=record.backoff_length // BACKOFF_FACTOR,
+        next_pause_attempt=attempt_number + MIN_PAUSE_INTERVAL_ATTEMPTS,
     )

@@ -8,6 +8,7 @@ import asyncio
 import logging
 
 from stagewise.config import RunConfig
+from stagewise.detection.worker_states import Outcome
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.timing import DEADLINE_RATIO
@@ -118,4 +119,21 @@ class Deadlines:
         ):
             kind = link.pending[0].cost.kind.name
             logger.info("worker %d is late: %s after %.2f s", link.worker_id, kind, waited_seconds)
-            self._pool.deactivate_link(link)
+            self._abandon_link(link)
+
+    def _abandon_link(self, link: WorkerLink) -> None:
+        """Peers take over at once. Only the reply shows whether the worker had merely paused."""
+        detector, worker_id = self._pool.detector, link.worker_id
+        was_verified = detector.get_record(worker_id).is_verified
+        self._pool.deactivate_link(link)
+        record = detector.get_record(worker_id)
+
+        def report_pause(delay_seconds: float) -> bool:
+            return (
+                delay_seconds <= self._timeout_seconds
+                and detector.get_record(worker_id) == record
+                and detector.apply_event(worker_id, Outcome.PAUSE)
+            )
+
+        if was_verified:
+            link.pending[0].report_pause = report_pause

@@ -4,7 +4,7 @@ import asyncio
 import enum
 import logging
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from itertools import chain
 from typing import Any
@@ -51,6 +51,8 @@ class Request:
     result: asyncio.Future[Any]
     send_time: float = 0.0
     is_abandoned: bool = False
+    report_pause: Callable[[float], bool] | None = None
+    """Gets the delay of the reply, and returns whether it was a pause. That is no speed sample."""
 
     @property
     def is_awaited(self) -> bool:
@@ -225,9 +227,10 @@ class WorkerLink:
         self._restart_timers()
         if (error := call.exception()) is None:
             payload_size = call.result().get_payload_size()
-            timing.record_reply(
-                request.cost, service_seconds, now - request.send_time, payload_size
-            )
+            if not (request.report_pause and request.report_pause(delay_seconds)):
+                timing.record_reply(
+                    request.cost, service_seconds, now - request.send_time, payload_size
+                )
         elif isinstance(error, RequestError):
             logger.info("worker %d failed a task: %.200r", self.worker_id, error.detail)
             if error.code in ("old_weights", "hash_mismatch"):
