@@ -17,6 +17,7 @@ import statistics
 from unittest import mock
 
 from benchmarks.goodput.mixed_links import draw_mixed_link
+from benchmarks.goodput.virtual.disturbances import Disturbances, add_disturbance_options
 from benchmarks.goodput.virtual.network import EmulatedNetwork
 from benchmarks.goodput.virtual.synthetic import replace_arithmetic
 from benchmarks.goodput.virtual.trace import Trace
@@ -88,6 +89,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--operand-bits", type=float, help="default: those of the hand-off codec")
     parser.add_argument("--optimizer-seconds", type=float, default=3.0, help="of the 7B run")
     parser.add_argument("--trace", action="store_true", help="print a timeline of each stage")
+    add_disturbance_options(parser)
     return parser.parse_args()
 
 
@@ -100,6 +102,7 @@ def main() -> None:
     time_scale = 1 / config.local.delay_scale
     with start_harness(config, options) as harness:
         trace = Trace(harness.cluster.world.loop, time_scale)
+        Disturbances(harness, options, time_scale)
         harness.run_steps(options.steps)
         previous, *commits = harness.commits[options.warmup_steps - 1 :]
         phases = {
@@ -109,6 +112,7 @@ def main() -> None:
         times = {
             "step_seconds": (commits[-1].unix_time - previous.unix_time) / len(commits),
             "attempt_seconds": sum(phases.values()),
+            "max_attempt_seconds": max(sum(item.phase_seconds.values()) for item in commits),
             **phases,
         }
         result = {name: round(time_scale * seconds, 2) for name, seconds in times.items()}
