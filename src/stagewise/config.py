@@ -19,6 +19,8 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 class ModelConfig(Section, frozen=True, kw_only=True):
     """The shape of the model. It cannot change during a run."""
 
+    architecture: Literal["llama", "qwen2", "qwen3"] = "llama"
+    """`qwen2` adds biases to the queries, keys and values. `qwen3` normalizes queries and keys."""
     stage_count: PositiveInt = 16
     layer_count: PositiveInt = 16
     stage_layer_counts: Literal["balanced", "even"] | tuple[NonNegativeInt, ...] = "even"
@@ -28,16 +30,21 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     head_count: PositiveInt = 4
     key_value_head_count: PositiveInt | None = None
     """Fewer than `head_count` selects grouped-query attention. Default: `head_count`."""
+    head_size: PositiveInt | None = None
+    """The channels of one head. Default: `hidden_size` divided by `head_count`."""
     vocabulary_size: PositiveInt = 256
     sequence_length: PositiveInt = 64
     """Tokens in one microbatch. A microbatch is one sequence."""
     norm_epsilon: PositiveFloat = 1e-6
     rotary_base: PositiveFloat = 10_000.0
     rotary_scaling_factor: PositiveFloat = 1.0
-    """Llama 3.1's divisor of the low rotary frequencies. 1 disables it and the next three keys."""
+    """The divisor of the low rotary frequencies. 1 disables it and the next four keys."""
+    rotary_scaling_type: Literal["llama3", "yarn"] = "llama3"
     rotary_original_length: PositiveInt = 8192
     rotary_low_frequency_factor: PositiveFloat = 1.0
     rotary_high_frequency_factor: PositiveFloat = 4.0
+    rotary_attention_factor: Annotated[float, msgspec.Meta(gt=0, le=16)] | None = None
+    """With `yarn`, it multiplies queries and keys. Default: 1 + ln(scaling factor) / 10."""
     checkpoint: str | None = None
     """A Hugging Face model directory or name with the initial weights. Default: random."""
 

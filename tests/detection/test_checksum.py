@@ -10,6 +10,7 @@ from stagewise.config import CompressionConfig, ModelConfig, OptimizerConfig, Ru
 from stagewise.data.sampler import Sampler
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.detection.uploads.magnitude import measure_upload
+from stagewise.model.initialization import create_initial_weights
 from stagewise.model.parameters import EMBEDDING_NAME
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
@@ -65,6 +66,24 @@ def test_gradient_of_other_samples_is_flagged(stage_index):
     batch, _ = get_share(stage_index)
     for name in list_checkable_codecs(batch.codecs.layout):
         assert batch.evaluate_upload(batch.compute_gradient([3, 4, 5]), SHARE_SIZE, name), name
+
+
+@pytest.mark.parametrize("architecture", ["qwen2", "qwen3"])
+def test_identity_holds_with_large_biases_and_head_gains(architecture, monkeypatch):
+    def create_perturbed_weights(layout, seed):
+        weights, generator = create_initial_weights(layout, seed), np.random.default_rng(0)
+        for tensor in layout.split(weights).values():
+            if tensor.ndim == 1:
+                tensor.numpy()[:] += generator.normal(0, 0.2, len(tensor))
+        return weights
+
+    monkeypatch.setattr("stagewise.training.state.create_initial_weights", create_perturbed_weights)
+    model = msgspec.structs.replace(MODEL, architecture=architecture, head_size=80)
+    for batch in next(run_steps(RunConfig(model=model), 1)):
+        gradient = batch.compute_gradient(range(SHARE_SIZE))
+        assert batch.evaluate_upload(gradient, SHARE_SIZE, "float32") is None
+        for corrupt in CORRUPTIONS.values():
+            assert batch.evaluate_upload(corrupt(gradient), SHARE_SIZE, "int2").is_violation
 
 
 @pytest.mark.parametrize("factor", [0, 1e-20, 1e-9, 1e-5])

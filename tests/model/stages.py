@@ -68,14 +68,14 @@ def create_case(layout, seed=0):
 
     weights = draw_values(0.25, layout.parameter_count)
     for name, tensor in layout.split(weights).items():
-        tensor += layout.parameters[name].role is Role.NORM_GAIN
+        tensor += layout.parameters[name].role in (Role.NORM_GAIN, Role.HEAD_NORM_GAIN)
     shape = (2, BATCH_SIZE, model.sequence_length)
     token_ids, labels = draw_integers(model.vocabulary_size, *shape)
     hidden, gradients = draw_values(2.0, *shape, model.hidden_size)
     return Case(layout, weights, token_ids if layout.is_first else hidden, labels, gradients)
 
 
-def draw_extreme_case(seed):
+def draw_extreme_case(seed, **fields):
     """Return a random shape, in which some parameters and microbatches have extreme values."""
     generator = random.Random(seed)
     key_value_head_count = generator.choice([1, 2])
@@ -92,6 +92,7 @@ def draw_extreme_case(seed):
         sequence_length=generator.choice([1, 16, 35, 70]),
         rotary_base=generator.choice([1e4, 5e5]),
         rotary_scaling_factor=generator.choice([1.0, 8.0]),
+        **fields,
     )
     case = create_case(create_layout(model, stage_index), seed)
     tensors = generator.sample([*case.layout.split(case.weights).values()], seed // 4 % 2)

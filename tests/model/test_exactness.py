@@ -1,6 +1,7 @@
 """Every result is a pure function of the weights, the operands and the order of the keys."""
 
 import functools
+import itertools
 import random
 
 import pytest
@@ -54,9 +55,12 @@ def disturb_executor(generator, case, executor, finished_keys):
     )()
 
 
-@pytest.mark.parametrize("seed", range(24))
-def test_results_do_not_depend_on_the_backend_or_the_schedule(seed, monkeypatch):
-    case, generator = draw_extreme_case(seed), random.Random(seed)
+@pytest.mark.parametrize(
+    ("seed", "architecture"),
+    [*itertools.product(range(24), ["llama"]), *itertools.product(range(8), ["qwen2", "qwen3"])],
+)
+def test_results_do_not_depend_on_the_backend_or_the_schedule(seed, architecture, monkeypatch):
+    case, generator = draw_extreme_case(seed, architecture=architecture), random.Random(seed)
     reference = case.create_executor(uses_reference_backend=True)
     outputs, input_gradients, weight_gradients = compute_digests(case, reference)
     finite_keys = [key for key in KEYS if weight_gradients[key]]

@@ -21,6 +21,10 @@ GROUPED_MODEL = ModelConfig(stage_count=3, layer_count=5, key_value_head_count=2
 UNALIGNED_MODEL = ModelConfig(
     hidden_size=102, head_count=3, key_value_head_count=1, intermediate_size=7, sequence_length=35
 )
+YARN = {"rotary_scaling_type": "yarn", "rotary_scaling_factor": 4.0, "rotary_original_length": 64}
+QWEN_3_MODEL = ModelConfig(
+    architecture="qwen3", head_size=20, key_value_head_count=2, **SHAPE, **YARN
+)
 LAYOUTS = {
     "first": create_layout(GROUPED_MODEL, 0),
     "middle": create_layout(GROUPED_MODEL, 1),
@@ -28,6 +32,10 @@ LAYOUTS = {
     "only": create_layout(ModelConfig(stage_count=1, layer_count=2, **SHAPE), 0),
     "aligned": create_layout(ModelConfig(), 15),
     "unaligned": create_layout(UNALIGNED_MODEL, 1),
+    "qwen2": create_layout(ModelConfig(architecture="qwen2", key_value_head_count=2, **SHAPE), 1),
+    "qwen3": create_layout(QWEN_3_MODEL, 1),
+    "embedding": create_layout(ModelConfig(stage_count=2, stage_layer_counts=(0, 16), **SHAPE), 0),
+    "head": create_layout(ModelConfig(stage_count=2, stage_layer_counts=(16, 0), **SHAPE), 1),
     "chunked": create_layout(ModelConfig(vocabulary_size=4200, sequence_length=70), 15),
 }
 DEVICES = [

@@ -33,6 +33,7 @@ LLAMA_3_SCALING = {
     "high_freq_factor": 4.0,
     "original_max_position_embeddings": 64,
 }
+YARN_SCALING = {"type": "yarn", "factor": 2.0, "original_max_position_embeddings": 64}
 
 
 def save_checkpoint(directory, model_type="llama", max_shard_size="1GB", **settings):
@@ -90,6 +91,18 @@ def checkpoint(tmp_path, saved_directory):
         {"tie_word_embeddings": True, "max_shard_size": "20KB"},
         {"model_type": "mistral", "sliding_window": 16},
         {"rope_scaling": LLAMA_3_SCALING},
+        {"head_dim": 12},
+        {"model_type": "qwen2", "tie_word_embeddings": True},
+        {"model_type": "qwen2", "rope_scaling": YARN_SCALING},
+        {
+            "model_type": "qwen2",
+            "use_sliding_window": True,
+            "sliding_window": 16,
+            "max_window_layers": 2,
+        },
+        {"model_type": "qwen3", "head_dim": 8},
+        {"model_type": "qwen3", "rope_scaling": YARN_SCALING},
+        {"rope_scaling": YARN_SCALING | {"attention_factor": 1.5, "beta_fast": 4, "beta_slow": 2}},
     ],
     ids=str,
 )
@@ -196,7 +209,8 @@ def test_export_never_overwrites_and_a_failure_leaves_nothing(tmp_path, checkpoi
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"model_type": "qwen2"}, "model_type = 'qwen2'"),
+        ({"model_type": "gemma"}, "model_type = 'gemma'"),
+        ({"model_type": "qwen2"}, r"lacks the tensor .*k_proj\.bias"),
         ({"attention_bias": True}, "attention_bias = True"),
         ({"mlp_bias": True}, "mlp_bias = True"),
         ({"is_causal": False}, "is_causal = False"),
@@ -204,10 +218,10 @@ def test_export_never_overwrites_and_a_failure_leaves_nothing(tmp_path, checkpoi
         ({"transformers_weights": "other.safetensors"}, "transformers_weights"),
         ({"hidden_act": "gelu"}, "hidden_act = 'gelu'"),
         ({"rope_scaling": {"type": "linear", "factor": 2.0}}, "rope_type = 'linear'"),
-        ({"rope_parameters": {"rope_type": "yarn", "factor": 2.0}}, "rope_type = 'yarn'"),
+        ({"rope_parameters": YARN_SCALING | {"truncate": False}}, "truncate = False"),
         ({"rope_parameters": {"rope_type": "llama3"}}, "missing or invalid"),
         ({"per_layer_config": {"3": {"skip": ["mlp"]}}}, "per_layer_config"),
-        ({"head_dim": 16}, "head_dim = 16"),
+        ({"head_dim": 16}, r"q_proj.* shape \(32, 32\), expected .* \(64, 32\)"),
         ({"quantization_config": {"bits": 4}}, "quantization_config"),
         ({"sliding_window": 8}, "sliding_window = 8"),
         ({"hidden_size": "large"}, "hidden_size"),

@@ -65,7 +65,14 @@ def check_continuation(existing: RunConfig, requested: RunConfig) -> None:
 def check_model(model: ModelConfig) -> None:
     if (remedy := find_layer_count_error(model)) is not None:
         raise SettingError("model.layer_count", model.layer_count, remedy)
-    if model.hidden_size % (2 * model.head_count):
+    if (model.head_size or 0) % 2:
+        raise SettingError("model.head_size", model.head_size, "use an even number.")
+    if model.rotary_scaling_type == "yarn" and model.rotary_base <= 1:
+        raise SettingError("model.rotary_base", model.rotary_base, "YaRN needs more than 1.")
+    if model.rotary_scaling_type != "yarn" and (factor := model.rotary_attention_factor):
+        remedy = 'remove it, or set model.rotary_scaling_type = "yarn".'
+        raise SettingError("model.rotary_attention_factor", factor, remedy)
+    if model.head_size is None and model.hidden_size % (2 * model.head_count):
         raise SettingError(
             "model.hidden_size",
             model.hidden_size,

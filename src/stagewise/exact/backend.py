@@ -1,6 +1,6 @@
 """The operations of which the model is composed. `exact.reference` defines their results."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -50,6 +50,10 @@ class Backend(Hashable, Protocol):
         """Return a tensor that shares the memory of `array`."""
 
     def concatenate_rows(self, parts: list[Array]) -> Array: ...
+
+    def concatenate_columns(self, parts: list[Array]) -> Array: ...
+
+    def split_columns(self, array: Array, widths: Sequence[int]) -> list[Array]: ...
 
     def select_embeddings(self, embedding: Array, token_ids: Array) -> Array:
         """`token_ids` are valid int64 row indices."""

@@ -122,6 +122,12 @@ def _run_embedding(backend: Backend, case: Case, operands: _Operands) -> Iterato
     yield operands.read_total("gradient", total)
 
 
+def _run_columns(backend: Backend, case: Case, operands: _Operands) -> Iterator[Result]:
+    widths = (case.input_size, case.output_size)
+    parts = backend.split_columns(operands.draw_rows(sum(widths)), widths)
+    yield operands.read_rows("exchanged", backend.concatenate_columns(parts[::-1]))
+
+
 def _run_linear(backend: Backend, case: Case, operands: _Operands) -> Iterator[Result]:
     matrix = backend.prepare_matrix(operands.draw_matrix(case.output_size, case.input_size))
     inputs, gradient = operands.draw_rows(case.input_size), operands.draw_rows(case.output_size)
@@ -198,6 +204,7 @@ def _run_loss(backend: Backend, case: Case, operands: _Operands) -> Iterator[Res
 
 OPERATIONS: dict[str, Callable[[Backend, Case, _Operands], Iterator[Result]]] = {
     "embedding": _run_embedding,
+    "columns": _run_columns,
     "linear": _run_linear,
     "matrix_gradient": _run_matrix_gradient,
     "norm": _run_norm,

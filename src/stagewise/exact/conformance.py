@@ -22,6 +22,7 @@ DIGESTS = {
     "attention": "8f1f98adc14f3b14b6d2a06ef870535e",
     "swiglu": "d1a3329ff9d2ff447661a6e3923be518",
     "loss": "cc6320d8770de3da9e9edfc057c702e3",
+    "columns": "280be200bdae941c635c926c0cb07471",
 }
 """Of `KERNEL_VERSION`."""
 

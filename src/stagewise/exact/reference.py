@@ -1,5 +1,6 @@
 """The back end that defines every result, in plain PyTorch for any device."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import torch
@@ -64,6 +65,12 @@ class ReferenceBackend:
 
     def concatenate_rows(self, parts: list[Tensor]) -> Tensor:
         return torch.cat(parts)
+
+    def concatenate_columns(self, parts: list[Tensor]) -> Tensor:
+        return torch.cat(parts, 1)
+
+    def split_columns(self, array: Tensor, widths: Sequence[int]) -> list[Tensor]:
+        return [part.contiguous() for part in array.split_with_sizes(widths, 1)]
 
     def select_embeddings(self, embedding: Tensor, token_ids: Tensor) -> Tensor:
         return embedding.index_select(0, token_ids)

@@ -1,13 +1,13 @@
 """The blocks of which an architecture is composed, with their derivatives written out.
 
-A block describes parameters and calls a back end's operations. It holds no tensors, so this module
+A block describes parameters and calls a back end's operations. It holds no tensors, so a layout
 does not import PyTorch.
 """
 
 from __future__ import annotations
 
 import abc
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -124,6 +124,39 @@ class Linear(Weight):
         backend.add_matrix_gradient(total, gradient, inputs, sequence_count)
 
 
+class BiasedLinear(Weight):
+    """`linear` plus the bias `parameters`, which is computed as an embedding with one row."""
+
+    def __init__(self, linear: Linear, *parameters: Parameter) -> None:
+        super().__init__(*parameters)
+        self._linear = linear
+
+    def iterate_weights(self) -> Iterator[Weight]:
+        yield from (self._linear, self)
+
+    def run_forward(self, context: PassContext, inputs: Array) -> Array:
+        backend, table = context.backend, context.weights[self.key].reshape(1, -1)
+        biases = backend.select_embeddings(table, _create_zero_ids(backend, len(inputs)))
+        return self._linear.run_forward(context, inputs, residual=biases)
+
+    def run_backward(self, context: PassContext, gradient: Array) -> Array:
+        context.add_gradient(self, gradient)
+        return self._linear.run_backward(context, gradient)
+
+    def add_gradient(
+        self, backend: Backend, total: Array, operands: Sequence[Array], sequence_count: int
+    ) -> None:
+        [gradient] = operands
+        token_ids = _create_zero_ids(backend, len(gradient))
+        backend.add_embedding_gradient(total.reshape(1, -1), gradient, token_ids, sequence_count)
+
+
+def _create_zero_ids(backend: Backend, count: int) -> Array:
+    import torch
+
+    return backend.import_tensor(torch.zeros(count, dtype=torch.int64, device=backend.device))
+
+
 class Norm(Weight):
     def __init__(self, gain: Parameter, epsilon: float) -> None:
         super().__init__(gain)
@@ -147,6 +180,35 @@ class Norm(Weight):
         self, backend: Backend, total: Array, operands: Sequence[Array], sequence_count: int
     ) -> None:
         backend.add_vector_gradient(total, *operands)
+
+
+class QueryKeyNorm(Block):
+    """Normalizes each query head and each key head. `widths` are those of queries, keys, values."""
+
+    def __init__(self, query_norm: Norm, key_norm: Norm, widths: Sequence[int]) -> None:
+        self._norms, self._widths = (query_norm, key_norm), widths
+
+    def iterate_weights(self) -> Iterator[Weight]:
+        return iter(self._norms)
+
+    def run_forward(self, context: PassContext, inputs: Array) -> Array:
+        return self._map_heads(context, inputs, Norm.run_forward, (0, 1))
+
+    def run_backward(self, context: PassContext, gradient: Array) -> Array:
+        return self._map_heads(context, gradient, Norm.run_backward, (1, 0))
+
+    def _map_heads(
+        self,
+        context: PassContext,
+        rows: Array,
+        run_pass: Callable[[Norm, PassContext, Array], Array],
+        order: Sequence[int],
+    ) -> Array:
+        parts = context.backend.split_columns(rows, self._widths)
+        for index in order:
+            heads = parts[index].reshape(-1, *self._norms[index].shape)
+            parts[index] = run_pass(self._norms[index], context, heads).reshape(len(rows), -1)
+        return context.backend.concatenate_columns(parts)
 
 
 class Attention(Block):

@@ -16,11 +16,13 @@ from torch import Tensor
 
 from stagewise.config import ModelConfig
 from stagewise.files import has_contents, replace_file, stage_directory
+from stagewise.model.architecture import get_head_size
 from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import (
     CONFIG_KEYS,
     INDEX_FILE_NAME,
     ROTARY_SCALING_KEYS,
+    YARN_KEYS,
     check_checkpoint,
     get_checkpoint_fields,
     load_checkpoint_config,
@@ -30,6 +32,9 @@ from stagewise.model.layout import create_layout
 INHERITED_CONFIG_KEYS = (
     "model_type",
     "sliding_window",
+    "use_sliding_window",
+    "max_window_layers",
+    "layer_types",
     "attention_dropout",
     "bos_token_id",
     "eos_token_id",
@@ -80,11 +85,13 @@ def _create_config(
     """Uses the key names of transformers 4, which version 5 and other loaders also accept."""
     shape = {CONFIG_KEYS[field]: value for field, value in get_checkpoint_fields(model).items()}
     scaling = {key: shape.pop(key) for key in ROTARY_SCALING_KEYS.values()}
-    if model.rotary_scaling_factor != 1:
-        shape["rope_scaling"] = {"rope_type": "llama3", **scaling}
+    if is_yarn := model.rotary_scaling_type == "yarn":
+        scaling |= {name: scaling.pop(key) for key, (name, _) in YARN_KEYS.items()}
+    if is_yarn or model.rotary_scaling_factor != 1:
+        shape["rope_scaling"] = {key: value for key, value in scaling.items() if value is not None}
+    shape["head_dim"] = get_head_size(model)  # Qwen3's default is 128 at any hidden size.
     return {
-        "architectures": ["LlamaForCausalLM"],
-        "model_type": "llama",
+        "architectures": [f"{model.architecture.capitalize()}ForCausalLM"],
         "hidden_act": "silu",
         "tie_word_embeddings": False,
         "torch_dtype": str(dtype).removeprefix("torch."),

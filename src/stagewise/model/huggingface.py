@@ -1,4 +1,4 @@
-"""Imports a Hugging Face checkpoint of the Llama family.
+"""Imports a Hugging Face checkpoint of the Llama or Qwen families.
 
 `transformers` interprets `config.json`, because defaults and precedence differ between models.
 Anything that would change the logits and that the stage model lacks is refused, both in those
@@ -36,19 +36,25 @@ if TYPE_CHECKING:
     from transformers import PreTrainedConfig
 
 ROTARY_SCALING_KEYS = {
+    "rotary_scaling_type": "rope_type",
     "rotary_scaling_factor": "factor",
     "rotary_original_length": "original_max_position_embeddings",
     "rotary_low_frequency_factor": "low_freq_factor",
     "rotary_high_frequency_factor": "high_freq_factor",
+    "rotary_attention_factor": "attention_factor",
 }
-"""The keys of the table `rope_scaling`, if its `rope_type` is `llama3`."""
+"""The keys of the table `rope_scaling`."""
+YARN_KEYS = {"low_freq_factor": ("beta_slow", 1.0), "high_freq_factor": ("beta_fast", 32.0)}
+"""YaRN's name and default for each key that it names differently."""
 
 CONFIG_KEYS = {
+    "architecture": "model_type",
     "layer_count": "num_hidden_layers",
     "hidden_size": "hidden_size",
     "intermediate_size": "intermediate_size",
     "head_count": "num_attention_heads",
     "key_value_head_count": "num_key_value_heads",
+    "head_size": "head_dim",
     "vocabulary_size": "vocab_size",
     "norm_epsilon": "rms_norm_eps",
     "rotary_base": "rope_theta",
@@ -57,12 +63,14 @@ CONFIG_KEYS = {
 """The key in `config.json` for each field of `ModelConfig` that a checkpoint determines."""
 
 SUPPORTED_VALUES: dict[str, tuple[Any, ...]] = {
-    "model_type": ("llama", "mistral"),
+    "model_type": ("llama", "mistral", "qwen2", "qwen3"),
     "hidden_act": (None, "silu", "swish"),
     "attention_bias": (None, False),
     "mlp_bias": (None, False),
     "is_causal": (None, True),
-    "rope_type": (None, "default", "llama3"),
+    "rope_type": (None, "default", "llama3", "yarn"),
+    "truncate": (None, True),
+    "mscale_all_dim": (None, 0),
     "rope_interleaved": (None, False),
     "partial_rotary_factor": (None, 1.0),
     "quantization_config": (None,),
@@ -135,8 +143,10 @@ def has_tied_embeddings(checkpoint: str) -> bool:
 
 
 def get_checkpoint_fields(model: ModelConfig) -> dict[str, Any]:
-    """Returns the values of `model` for the fields in `CONFIG_KEYS`, with defaults resolved."""
+    """Returns the values of `model` for the fields in `CONFIG_KEYS`, in a canonical form."""
     fields = {field: getattr(model, field) for field in CONFIG_KEYS}
+    if model.head_count * (model.head_size or 0) == model.hidden_size:
+        fields["head_size"] = None
     return fields | {"key_value_head_count": model.key_value_head_count or model.head_count}
 
 
@@ -203,7 +213,15 @@ def _read_settings(checkpoint: str) -> dict[str, Any]:
     config = load_checkpoint_config(checkpoint)
     settings = {**vars(config), **config.rope_parameters, "model_type": type(config).model_type}
     _check_supported_values(checkpoint, settings)
-    if settings.get("rope_type") != "llama3":
+    if settings["model_type"] == "mistral":
+        settings["model_type"] = "llama"
+    settings.setdefault("head_dim", None)
+    settings["attention_factor"] = None
+    if settings.get("rope_type") == "yarn":
+        settings["attention_factor"] = config.rope_parameters.get("attention_factor")
+        for key, (name, default) in YARN_KEYS.items():
+            settings[key] = config.rope_parameters.get(name) or default
+    elif settings.get("rope_type") != "llama3":
         unscaled = ModelConfig()
         settings |= {key: getattr(unscaled, field) for field, key in ROTARY_SCALING_KEYS.items()}
     try:
@@ -215,12 +233,8 @@ def _read_settings(checkpoint: str) -> dict[str, Any]:
             detail = detail.replace(f"`$.{field}`", f"{key} = {settings.get(key)!r}")
         message = f"{checkpoint}: missing or invalid in config.json: {detail}"
         raise CheckpointError(message) from None
-    if settings.get("head_dim") not in (None, model.hidden_size // model.head_count):
-        raise CheckpointError(
-            f"{checkpoint} has head_dim = {settings['head_dim']}, but stagewise supports only "
-            f"hidden_size / num_attention_heads = {model.hidden_size // model.head_count}"
-        )
-    return settings | {key: getattr(model, field) for field, key in CONFIG_KEYS.items()}
+    fields = get_checkpoint_fields(model)
+    return settings | {key: fields[field] for field, key in CONFIG_KEYS.items()}
 
 
 def _check_supported_values(checkpoint: str, settings: dict[str, Any]) -> None:

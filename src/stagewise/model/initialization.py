@@ -25,7 +25,8 @@ def create_initial_weights(layout: StageLayout, seed: int) -> Tensor:
     weights = torch.from_numpy(np.ones(layout.parameter_count, np.float32))
     for name, tensor in layout.split(weights).items():
         role = layout.parameters[name].role
-        if role is Role.NORM_GAIN:
+        if tensor.ndim == 1:
+            tensor.fill_(role is not Role.BIAS)
             continue
         generator = np.random.default_rng([seed, *name.encode()])
         generator.standard_normal(dtype=np.float32, out=tensor.numpy())

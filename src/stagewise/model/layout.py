@@ -130,7 +130,9 @@ def validate_model(model: ModelConfig) -> None:
     """Raise ValueError if the sizes in `model` are inconsistent with each other."""
     if (remedy := find_layer_count_error(model)) is not None:
         raise ValueError(f"model.layer_count ({model.layer_count}): {remedy}")
-    if model.hidden_size % (2 * model.head_count):
+    if (model.head_size or 0) % 2:
+        raise ValueError(f"model.head_size ({model.head_size}) must be even")
+    if model.head_size is None and model.hidden_size % (2 * model.head_count):
         raise ValueError(
             f"model.hidden_size ({model.hidden_size}) must be an even multiple of "
             f"model.head_count ({model.head_count})"

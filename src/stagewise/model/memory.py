@@ -18,7 +18,8 @@ def estimate_share_bytes(layout: StageLayout, share_size: int) -> int:
 def estimate_saved_bytes(layout: StageLayout) -> int:
     """Return what both passes of one microbatch save for the weight gradient."""
     model = layout.model
-    value_count = len(layout.layer_indices) * (14 * model.hidden_size + 5 * model.intermediate_size)
+    width = max(model.hidden_size, model.head_count * layout.head_size)
+    value_count = len(layout.layer_indices) * (14 * width + 5 * model.intermediate_size)
     value_count = max(value_count, 2 * model.hidden_size)
     return 4 * model.sequence_length * (value_count + 2 * layout.is_last * model.vocabulary_size)
 
@@ -44,6 +45,9 @@ def estimate_pass_bytes(layout: StageLayout) -> int:
 def _count_layer_values(layout: StageLayout) -> int:
     """Return the number of values that one layer's forward pass saves."""
     model = layout.model
-    attention_width = 2 * (model.head_count + layout.key_value_head_count) * layout.head_size
+    copy_count = 2 + (model.architecture == "qwen3")
+    attention_width = (
+        copy_count * (model.head_count + layout.key_value_head_count) * layout.head_size
+    )
     width = 4 * model.hidden_size + attention_width + 3 * model.intermediate_size
     return width * model.sequence_length

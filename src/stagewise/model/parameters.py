@@ -11,6 +11,10 @@ HEAD_NAME = "lm_head.weight"
 class Role(enum.Enum):
     EMBEDDING = enum.auto()
     NORM_GAIN = enum.auto()
+    """Of the residual stream."""
+    HEAD_NORM_GAIN = enum.auto()
+    """Of each query head or key head."""
+    BIAS = enum.auto()
     INPUT_PROJECTION = enum.auto()
     """A layer's matrix whose columns are the channels of the residual stream."""
     OUTPUT_PROJECTION = enum.auto()

@@ -13,6 +13,7 @@ import torch
 import transformers
 
 from stagewise.config import ModelConfig
+from stagewise.model.architecture import get_head_size
 from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import CONFIG_KEYS, load_checkpoint_config
 from stagewise.model.layout import create_layout
@@ -35,13 +36,13 @@ def check_parity(model: ModelConfig) -> None:
 def _compare_losses(model: ModelConfig, layer_count: int, max_token_count: int) -> None:
     sizes = {
         "layer_count": layer_count,
-        "hidden_size": 2 * model.hidden_size // model.head_count,
+        "hidden_size": 2 * get_head_size(model),
         "intermediate_size": 32,
         "head_count": 2,
         "key_value_head_count": 1,
         "vocabulary_size": 32,
     }
-    reduced = msgspec.structs.replace(model, stage_count=1, **sizes)
+    reduced = msgspec.structs.replace(model, stage_count=1, stage_layer_counts="even", **sizes)
     config = copy.deepcopy(load_checkpoint_config(str(model.checkpoint)))
     config.update({CONFIG_KEYS[field]: size for field, size in sizes.items()})
     config.pad_token_id = None

@@ -17,7 +17,11 @@ from stagewise.exact.primitives import flush_small, sum_rows
 from stagewise.model.blocks import PassContext, Weight
 from stagewise.model.layout import StageLayout
 from stagewise.model.parameters import Role
-from stagewise.model.rotary import compute_rotary_angles, compute_rotary_tables
+from stagewise.model.rotary import (
+    compute_attention_factor,
+    compute_rotary_angles,
+    compute_rotary_tables,
+)
 from stagewise.model.tensor_store import TensorStore
 
 CENTER_ROW_COUNT = 256
@@ -68,7 +72,8 @@ def _compute_center(layout: StageLayout, flat: FlatWeights) -> Tensor:
 @functools.lru_cache
 def _create_attention_plan(layout: StageLayout, backend: Backend) -> AttentionPlan:
     model, token_count = layout.model, layout.model.sequence_length
-    tables = compute_rotary_tables(compute_rotary_angles(model, layout.head_size, token_count))
+    angles = compute_rotary_angles(model, layout.head_size, token_count)
+    tables = compute_rotary_tables(angles, compute_attention_factor(model))
     cosines, sines = (backend.import_tensor(torch.from_numpy(table)) for table in tables)
     return AttentionPlan(
         token_count, model.head_count, layout.key_value_head_count, layout.head_size, cosines, sines

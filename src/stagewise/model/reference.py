@@ -15,7 +15,7 @@ from stagewise.config import ModelConfig
 from stagewise.exact.reference import MIN_UNIT_ENERGY
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME
-from stagewise.model.rotary import compute_rotary_angles
+from stagewise.model.rotary import compute_attention_factor, compute_rotary_angles
 
 VALIDATION_BATCH_TOKENS = 2048
 
@@ -27,7 +27,8 @@ def run_stage(
     hidden = functional.embedding(inputs, parameters[EMBEDDING_NAME]) if layout.is_first else inputs
     pair_angles = compute_rotary_angles(layout.model, layout.head_size, hidden.shape[1])
     angles = torch.from_numpy(pair_angles).repeat(1, 2)
-    cosines, sines = angles.cos().to(hidden), angles.sin().to(hidden)
+    factor = compute_attention_factor(layout.model)
+    cosines, sines = factor * angles.cos().to(hidden), factor * angles.sin().to(hidden)
     for layer_index in layout.layer_indices:
         prefix = f"model.layers.{layer_index}."
         hidden = hidden + _run_attention(layout, parameters, prefix, hidden, cosines, sines)
@@ -91,17 +92,21 @@ def _run_attention(
     normalized = _normalize_layer_input(layout, hidden, gain)
 
     def project_heads(name: str) -> Tensor:  # [batch, heads, tokens, head_size]
-        projected = functional.linear(normalized, parameters[f"{prefix}self_attn.{name}.weight"])
-        return projected.unflatten(-1, (-1, layout.head_size)).transpose(1, 2)
+        name = f"{prefix}self_attn.{name}"
+        weight, bias = parameters[f"{name}_proj.weight"], parameters.get(f"{name}_proj.bias")
+        heads = functional.linear(normalized, weight, bias).unflatten(-1, (-1, layout.head_size))
+        if (head_gain := parameters.get(f"{name}_norm.weight")) is not None:
+            heads = _normalize_hidden(layout, heads, head_gain)
+        return heads.transpose(1, 2)
 
     def rotate_heads(heads: Tensor) -> Tensor:
         first_half, second_half = heads.chunk(2, -1)
         return heads * cosines + torch.cat((-second_half, first_half), -1) * sines
 
     attended = functional.scaled_dot_product_attention(
-        rotate_heads(project_heads("q_proj")),
-        rotate_heads(project_heads("k_proj")),
-        project_heads("v_proj"),
+        rotate_heads(project_heads("q")),
+        rotate_heads(project_heads("k")),
+        project_heads("v"),
         is_causal=True,
         enable_gqa=True,
     )

@@ -74,7 +74,7 @@ def validate_settings(model: ModelConfig, recorded: SettingValues, new: SettingV
         apply_stored_settings(RunConfig(), new)
     except msgspec.ValidationError as error:
         raise RecordError(f"the settings are invalid: {error}") from None
-    previous = flatten_sections({"model": msgspec.to_builtins(model)})
+    previous = flatten_sections({"model": msgspec.json.decode(msgspec.json.encode(model))})
     if recorded:
         previous |= migrate_settings(recorded)
     changes = describe_changes(previous, new)

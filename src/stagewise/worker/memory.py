@@ -14,6 +14,8 @@ from stagewise.model.memory import (
 
 MAX_OFFLOADED_COUNT = 2
 """The partial sums that wait in system memory. An audit has two if the worker has a strike."""
+MAX_RETAINED_HEAP_BYTES = 400_000_000
+"""Freed buffers that stay resident. See journal/worker-memory.md."""
 
 
 def count_min_device_sums(has_device_memory: bool) -> int:
@@ -49,7 +51,8 @@ def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
     Loading the saved replica takes as much as the offloaded sums, which do not exist then.
     """
     upload_bytes = layout.parameter_count
-    host_bytes = MAX_OFFLOADED_COUNT * 4 * layout.parameter_count + upload_bytes
+    heap_bytes = min(layout.parameter_count, MAX_RETAINED_HEAP_BYTES)
+    host_bytes = MAX_OFFLOADED_COUNT * 4 * layout.parameter_count + upload_bytes + heap_bytes
     if has_device_memory:
         return host_bytes
     second_layout_bytes = estimate_prepared_bytes(layout, False) - estimate_prepared_bytes(layout)

@@ -68,7 +68,10 @@ class SelfTest:
         stage_index = int(not executor.layout.is_first)
         stage_count = stage_index + 1 + (not executor.layout.is_last)
         model = ModelConfig(
-            stage_count=stage_count, layer_count=stage_count, sequence_length=SHORT_SEQUENCE_LENGTH
+            architecture=executor.layout.model.architecture,
+            stage_count=stage_count,
+            layer_count=stage_count,
+            sequence_length=SHORT_SEQUENCE_LENGTH,
         )
         self._known = _create_known_task(
             create_layout(model, stage_index),

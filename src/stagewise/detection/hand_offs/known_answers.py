@@ -15,6 +15,8 @@ import numpy as np
 from stagewise.codecs.hand_off import ELEMENTS_PER_OUTLIER
 from stagewise.config import ModelConfig
 from stagewise.detection.hand_offs.sketch import Sketcher
+from stagewise.model.layout import create_layout
+from stagewise.model.parameters import Role
 
 TOKEN_MAGNITUDE = 2.0**40
 """From 2**48 on, a token's norm is not finite in the exact arithmetic."""
@@ -53,4 +55,7 @@ def are_known_losses_right(
     is_zero = inputs[0, :, channel] == 0
     errors = np.abs(losses - np.where(is_zero, math.log(model.vocabulary_size), expected))
     zero_tolerance = LOSS_TOLERANCE * math.log1p(model.vocabulary_size)
+    parameters = create_layout(model, model.stage_count - 1).parameters.values()
+    if any(parameter.role is Role.BIAS for parameter in parameters):
+        zero_tolerance += sketcher.max_loss  # A bias changes a zero token.
     return bool((errors <= np.where(is_zero, zero_tolerance, tolerance)).all())

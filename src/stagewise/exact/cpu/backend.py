@@ -3,6 +3,7 @@
 Arrays are NumPy's, which cost less to create than tensors.
 """
 
+from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -54,6 +55,12 @@ class CpuBackend:
 
     def concatenate_rows(self, parts: list[np.ndarray]) -> np.ndarray:
         return np.concatenate(parts)
+
+    def concatenate_columns(self, parts: list[np.ndarray]) -> np.ndarray:
+        return np.concatenate(parts, 1)
+
+    def split_columns(self, array: np.ndarray, widths: Sequence[int]) -> list[np.ndarray]:
+        return list(map(np.ascontiguousarray, np.split(array, np.cumsum(widths[:-1]), 1)))
 
     def select_embeddings(self, embedding: np.ndarray, token_ids: np.ndarray) -> np.ndarray:
         return embedding.take(token_ids, 0)
