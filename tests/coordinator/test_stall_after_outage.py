@@ -9,7 +9,7 @@ from stagewise.coordinator import leader
 from stagewise.coordinator.attempt import Attempt
 from stagewise.protocol.records import Placement
 from stagewise.protocol.status import Stall
-from stagewise.protocol.trusted import Prepare
+from stagewise.protocol.trusted import Prepare, StageReport
 from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness
 from tests.verifier.test_worker_sessions import run_for_seconds, wait_forever
@@ -86,6 +86,21 @@ def test_slow_storage_on_a_single_verifier_names_that_verifier():
         attempt._ledger.state.recent_steps = []
         attempt._caller.pending_requests = {0: mock.Mock(spec=Prepare)}
         attempt._placements = [Placement("verifier-0", None)]
-        return Attempt.find_stall(attempt)
+        return Attempt.find_stall(attempt, [StageReport(None, [], is_store_overdue=True)])
 
     assert asyncio.run(find_stall()).cause.startswith("the step is not stored on verifier-0 after")
+
+
+def test_slow_optimizer_in_the_first_step_is_no_stall(monkeypatch):
+    prepare_step, started = Stage.prepare_step, []
+
+    async def prepare_after_delay(*arguments):
+        started.append(True)
+        await asyncio.sleep(30)
+        return await prepare_step(*arguments)
+
+    monkeypatch.setattr(Stage, "prepare_step", prepare_after_delay)
+    with create_overlapped_harness() as harness:
+        harness.run_until(lambda: started)
+        run_for_seconds(harness, 25)
+        assert (harness.totals.step_count, harness.get_status().stalls) == (0, ())

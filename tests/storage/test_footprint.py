@@ -68,3 +68,9 @@ def test_disk_estimate_covers_the_only_verifier_of_a_second_machine():
     )
     total_bytes = sum(estimate_footprint(config, index, 2, 4).disk_bytes for index in range(16))
     assert estimate_requirements(config, 2)["verifier"].disk_bytes > total_bytes
+
+
+def test_short_run_needs_no_disk_space_for_snapshots_that_it_never_writes():
+    config = load_config(preset="7b", overrides=["training.step_count=8"])
+    # Two snapshots of 6.5 GB, nine updates of 0.46 GB, and 4.9 GB for an export and downloads.
+    assert 21 < estimate_footprint(config, 1, 30, 4).disk_bytes / GIGABYTE < 22

@@ -40,6 +40,7 @@ from stagewise.protocol.trusted import (
     Prepared,
     Reduce,
     ReduceReport,
+    StageReport,
 )
 from stagewise.storage.blobs import create_blob_id
 from stagewise.storage.errors import RecordError
@@ -50,8 +51,7 @@ from stagewise.transport.peers import Peers
 
 logger = logging.getLogger(__name__)
 
-# A `Prepare` counts as a stall after this time, or this multiple of its usual duration.
-MIN_PREPARE_STALL_SECONDS = 3.0
+# A `Prepare` is no stall within this multiple of its usual duration.
 PREPARE_STALL_RATIO = 4
 
 
@@ -283,13 +283,14 @@ class Attempt:
         cause = f"{stall.cause}, and its workers share the anomaly. {REPAIR_ADVICE}"
         return Stall(stall.stage_index, DIVERGENCE_PREFIX + cause)
 
-    def find_stall(self) -> Stall | None:
+    def find_stall(self, reports: Sequence[StageReport | None]) -> Stall | None:
         """Return why the open attempt does not commit, as far as no verifier reports it."""
         seconds = asyncio.get_running_loop().time() - self._phase_start_time
         usual_seconds = estimate_attempt_seconds(self._ledger.state.recent_steps, "prepare")
-        if seconds > max(MIN_PREPARE_STALL_SECONDS, PREPARE_STALL_RATIO * usual_seconds):
+        if seconds > PREPARE_STALL_RATIO * usual_seconds:
             for stage_index, request in self._caller.pending_requests.items():
-                if isinstance(request, Prepare):
+                report = reports[stage_index]
+                if isinstance(request, Prepare) and report and report.is_store_overdue:
                     placement = self._placements[stage_index]
                     location = placement.backup and f"with a copy on {placement.backup}"
                     location = location or f"on {placement.owner}"

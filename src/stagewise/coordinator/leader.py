@@ -130,7 +130,7 @@ class Leader:
         if oldest and not self._refusal and now < oldest.start_time + allowed_seconds:
             return []
         stalls = self._add_shortages(self._find_unready_stages())
-        stall = (oldest.find_stall() if oldest else None) or self._refusal
+        stall = (oldest.find_stall(self._list_stage_reports()) if oldest else None) or self._refusal
         max_seconds = (allowed_seconds or MAX_FIRST_STEP_SECONDS) + UNEXPLAINED_STALL_SECONDS
         # After a slowdown, overlapped attempts exceed `max_seconds` although steps commit.
         if oldest and now > max(oldest.start_time, self._attempt_end_time) + max_seconds:

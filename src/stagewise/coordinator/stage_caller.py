@@ -15,7 +15,7 @@ from stagewise.transport.peers import Peers
 AWAITED_WORK = {
     Plan: "the forward and backward passes",
     Reduce: "the uploads and audits",
-    Prepare: "the storage of the step",
+    Prepare: "the optimizer step and its storage",
     FinishAudits: "the audits of a refusal",
     Abort: "the storage of a refusal",
 }

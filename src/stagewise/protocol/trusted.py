@@ -236,6 +236,8 @@ class StageReport(msgspec.Struct, frozen=True):
     last_snapshot: BlobId | None = None
     """The last one that the stage has written since its load."""
     is_snapshot_due: bool = False
+    is_store_overdue: bool = False
+    """The optimizer step is complete, and its storage takes longer than its size explains."""
     oversized_stages: dict[int, tuple[int, ...]] = msgspec.field(default_factory=dict)
     """By worker ID, the value in its last `Join`, unless that is empty."""
     download: BlobId | None = None

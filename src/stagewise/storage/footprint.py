@@ -5,6 +5,7 @@ codecs are not imported, because their first import compiles kernels for over 10
 """
 
 import functools
+import math
 import string
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
@@ -101,11 +102,12 @@ def estimate_footprint(
     sizes = estimate_stage_sizes(config, stage_index)
     memory = (1 + HEAP_OVERHEAD) * _estimate_memory(config, stage_index, worker_count)
     snapshot_step_count = 2 * sizes.snapshot / BACKGROUND_BYTES_PER_SECOND // LARGE_STEP_SECONDS
-    interval = config.storage.snapshot_interval_steps
-    update_count = min(interval + snapshot_step_count, config.training.step_count)
-    retained_step = sizes.snapshot + update_count * sizes.update
-    # One more snapshot is of step 0, and the next is complete before the previous one is deleted.
-    disk = (checkpoint_count + 1) * retained_step + 2 * sizes.snapshot
+    interval, step_count = config.storage.snapshot_interval_steps, config.training.step_count
+    # The last step and each checkpoint have a snapshot and its updates. One more snapshot is of
+    # step 0, and the next is complete before the previous one is deleted. A short run writes fewer.
+    snapshot_count = min(checkpoint_count + 3, 1 + math.ceil(step_count / interval))
+    update_count = min((checkpoint_count + 1) * (interval + snapshot_step_count), step_count)
+    disk = snapshot_count * sizes.snapshot + (update_count + 1) * sizes.update
     # The weights of an export, and the replicas that a large stage stores for workers' downloads.
     disk += sizes.tensor * (1 if sizes.tensor < MIN_LARGE_REPLICA_BYTES else 3)
     if stage_index == config.model.stage_count - 1:

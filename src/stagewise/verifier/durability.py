@@ -8,6 +8,7 @@ stall a `SnapshotAdoption`. An `Initialization` adopts the first one, which is o
 import asyncio
 import itertools
 import logging
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeGuard
@@ -43,6 +44,9 @@ logger = logging.getLogger(__name__)
 
 # A background snapshot that no commit adopts within this many attempts is garbage.
 SNAPSHOT_LIFETIME_ATTEMPTS = 64
+# A store is overdue after this time plus that of its update log at this rate.
+STORE_GRACE_SECONDS = 3.0
+MIN_STORE_BYTES_PER_SECOND = 25e6
 STORAGE_ERRORS = (OSError, RequestError, BlobUnavailableError)
 
 
@@ -79,6 +83,10 @@ class StageStorage:
         self._checkpoint_fingerprint = self.tokenizer_fingerprint = ""
         self._checkpoint_metadata: bytes | None = None
         self._settings_hash = hash_config(config)
+        self._store_deadline = math.inf
+
+    def is_store_overdue(self) -> bool:
+        return asyncio.get_running_loop().time() > self._store_deadline
 
     def get_last_snapshot(self) -> BlobId | None:
         return self._written_snapshot.blob_id if self._written_snapshot else None
@@ -126,6 +134,8 @@ class StageStorage:
             raise RequestError("stalled", "the ledger has no initial state of the stage")
         snapshot, required = self._select_chain(stored, ledger)
         update_id: BlobId | None
+        timeout_seconds = STORE_GRACE_SECONDS + len(update.log) / MIN_STORE_BYTES_PER_SECOND
+        self._store_deadline = asyncio.get_running_loop().time() + timeout_seconds
         try:
             update_id = await self._host.run_blocking(create_blob_id, attempt_number, update.log)
             await self._blobs.replicate_blobs(
@@ -134,9 +144,10 @@ class StageStorage:
         except BlobUnavailableError as error:
             logger.warning("stage %d writes a new snapshot: %s", stage_index, error)
             update_id = self._new_snapshot = None
-        if update_id is None:
             snapshot = await self._write_snapshot(lambda: update.state, attempt_number)
             await self._blobs.replicate_blobs(blobs, [snapshot.blob_id], placement.backup)
+        finally:
+            self._store_deadline = math.inf
         return StageCommit(
             weights_hash=update.state.weights_hash,
             replica_hash=update.state.replica_hash,

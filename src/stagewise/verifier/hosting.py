@@ -137,6 +137,7 @@ class HostedStage:
         return msgspec.structs.replace(
             report,
             is_snapshot_due=self._storage.is_snapshot_due(self._ledger),
+            is_store_overdue=self._storage.is_store_overdue(),
             adoption=self._storage.adoption,
             last_snapshot=self._storage.get_last_snapshot(),
         )
