@@ -8,23 +8,22 @@ from pathlib import Path
 
 from stagewise.training import state
 from stagewise.transport.traffic import COUNTER_LAYOUT, PROCESS_TRAFFIC
-from stagewise.verifier import stage
+from stagewise.verifier import stage, tasks
 from stagewise.verifier.attempt import flow, inspection
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.hosting import HostedStage
-from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.relays import observer
 
 FILE_NAME = "durations.txt"
 TRAFFIC_FILE_NAME = "traffic.bin"
 TIMER_SECONDS = 0.01
 PARTS = {
     "table_copy": (Inspection, "_copy_tables"),
-    "result_decoding": (StageTasks, "_decode_results"),
-    "magnitude_check": (Inspection, "select_finite_results"),
-    "forward_check": (Inspection, "_observe_forward"),
-    "backward_check": (Inspection, "_observe_backward"),
+    "result_decoding": (tasks, "decode_results"),
+    "forward_check": (observer, "observe_forward"),
+    "backward_check": (observer, "observe_backward"),
     "cohort_check": (Inspection, "flag_results"),
     "operand_digests": (flow, "describe_hops"),
     "upload_magnitude": (inspection, "measure_upload"),

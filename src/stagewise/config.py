@@ -186,6 +186,8 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
 
     coordinators: tuple[str, ...] = ()
     verifiers: tuple[str, ...] = ()
+    relays: tuple[str, ...] = ()
+    """Relay `i` carries hand-offs for stage `i` modulo `model.stage_count`."""
     etcd_endpoints: tuple[str, ...] = ()
     """If set, etcd also holds the ledger, in addition to each trusted node's SQLite copy."""
     etcd_authority_file: str | None = None

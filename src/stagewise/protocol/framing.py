@@ -121,7 +121,7 @@ class FrameParser:
         """The end of `_partial` that has not arrived."""
         self._first_chunk_time = 0.0
         self._first_chunk_bytes = 0
-        self._rate_estimator = RateEstimator()
+        self.rate_estimator = RateEstimator()
 
     def get_receive_buffer(self) -> memoryview:
         """Return memory, possibly none, from which `parse_chunk` need not copy the next chunk."""
@@ -146,7 +146,7 @@ class FrameParser:
                 frame, self._partial, self._unfilled = self._partial, bytearray(), memoryview(b"")
                 if size >= MIN_TIMED_FRAME_BYTES:
                     timed_bytes = len(frame) - min(self._first_chunk_bytes, TLS_RECORD_BYTES)
-                    self._rate_estimator.add_sample(timed_bytes, now - self._first_chunk_time)
+                    self.rate_estimator.add_sample(timed_bytes, now - self._first_chunk_time)
                 yield kind, call_id, memoryview(frame)[HEADER.size :]
         while view:
             end = HEADER.size
@@ -159,17 +159,17 @@ class FrameParser:
                 self._first_chunk_bytes = len(view)
                 return
             if size >= MIN_TIMED_FRAME_BYTES:
-                self._rate_estimator.add_sample(size, 0.0)
+                self.rate_estimator.add_sample(size, 0.0)
             yield kind, call_id, view[HEADER.size : end]
             view = view[end:]
 
     def estimate_bytes_per_second(self) -> float | None:
         """Return the sender's rate, or None before the first large frame."""
-        return self._rate_estimator.bytes_per_second
+        return self.rate_estimator.bytes_per_second
 
     def discard_rate_samples(self) -> None:
         """Let the next large frame replace the estimate."""
-        self._rate_estimator.discard_samples()
+        self.rate_estimator.discard_samples()
 
     def _begin_frame(self, prefix: memoryview, size: int) -> None:
         """Keep the `prefix` of a frame, or of a header, of `size` bytes."""

@@ -8,7 +8,7 @@ import contextlib
 import mmap
 import struct
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
@@ -31,11 +31,14 @@ def map_memory(size: int) -> mmap.mmap:
     return mapping
 
 
-def encode_parts(record: msgspec.Struct) -> list[Buffer]:
+def encode_parts(
+    record: msgspec.Struct, enc_hook: Callable[[Any], Any] | None = None
+) -> list[Buffer]:
     """Return buffers whose concatenation is an encoding of `record`. They share its payloads."""
     parts: list[Buffer] = []
     short_items = bytearray()
-    for item in _encode_value(msgspec.to_builtins(record, builtin_types=(bytes, memoryview))):
+    value = msgspec.to_builtins(record, builtin_types=(bytes, memoryview), enc_hook=enc_hook)
+    for item in _encode_value(value):
         if len(item) < MIN_SHARED_BYTES:
             short_items += item
         else:

@@ -15,6 +15,7 @@ import enum
 import msgspec
 
 from stagewise.protocol.base import Message
+from stagewise.protocol.payloads import Payload
 from stagewise.protocol.records import (
     AttemptId,
     BlobId,
@@ -62,7 +63,7 @@ class HandOff(StageMessage, frozen=True):
 
     direction: Direction
     microbatches: list[int]
-    payloads: list[bytes]
+    payloads: list[Payload]
 
     def get_payload_size(self) -> int:
         return sum(map(len, self.payloads))

@@ -11,14 +11,16 @@ the input gradient of the first stage.
 """
 
 import enum
-from typing import Annotated
+from typing import Annotated, Generic
 
 import msgspec
 from blake3 import blake3
+from typing_extensions import TypeVar
 
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.protocol.base import Message
 from stagewise.protocol.parts import Buffer
+from stagewise.protocol.payloads import Payload
 from stagewise.protocol.records import AttemptId, Evidence
 
 PROTOCOL_VERSION = 6
@@ -36,10 +38,17 @@ DIGEST_SIZE = 32
 TRAINING_ACTIVITY = "training"
 DUPLICATE_KEY_REASON = "the same worker key connected again"
 
+Operand = TypeVar("Operand", bound=Payload, default=bytes)
+"""A worker gets only bytes. A request has references while it is among trusted nodes."""
+
 
 def compute_digest(result: Buffer) -> bytes:
     """Return the hash by which workers vote on `result`."""
     return blake3(result).digest(DIGEST_SIZE)
+
+
+def get_digest(payload: Payload) -> bytes:
+    return compute_digest(payload) if isinstance(payload, bytes) else payload.digest
 
 
 EMPTY_DIGEST = compute_digest(b"")
@@ -220,35 +229,35 @@ class ResultFormat(enum.IntEnum):
     DIGEST = 2
 
 
-class Forward(Message, frozen=True):
+class Forward(Message, Generic[Operand], frozen=True):
     """Run the forward pass. Each input is a hand-off, or token IDs at the first stage."""
 
     attempt: AttemptId
     replica_hash: str
     microbatches: list[int]
-    inputs: list[bytes]
+    inputs: list[Operand]
     labels: list[bytes]
     """Empty except at the last stage."""
     result_format: ResultFormat = ResultFormat.PAYLOAD
     oldest_attempt_number: int = 0
     """All earlier attempts have ended, and the worker releases them."""
 
-    def get_hand_offs(self) -> list[bytes]:
+    def get_hand_offs(self) -> list[Operand]:
         return self.inputs
 
     def get_payload_size(self) -> int:
         return sum(map(len, self.inputs))
 
 
-class Backward(Message, frozen=True):
+class Backward(Message, Generic[Operand], frozen=True):
     """Compute the input gradients of microbatches that this worker ran forward."""
 
     attempt: AttemptId
     microbatches: list[int]
-    output_gradients: list[bytes]
+    output_gradients: list[Operand]
     result_format: ResultFormat = ResultFormat.PAYLOAD
 
-    def get_hand_offs(self) -> list[bytes]:
+    def get_hand_offs(self) -> list[Operand]:
         return self.output_gradients
 
     def get_payload_size(self) -> int:
@@ -264,25 +273,25 @@ class Tensors(Message, frozen=True):
         return sum(map(len, self.payloads))
 
 
-class Operands(msgspec.Struct, frozen=True, array_like=True):
+class Operands(msgspec.Struct, Generic[Operand], frozen=True, array_like=True):
     """What another worker received for some microbatches."""
 
-    inputs: list[bytes]
+    inputs: list[Operand]
     labels: list[bytes]
-    output_gradients: list[bytes] | None
+    output_gradients: list[Operand] | None
     """None if they have had only the forward pass."""
 
     def get_payload_size(self) -> int:
         return sum(map(len, (*self.inputs, *(self.output_gradients or ()))))
 
 
-class TakeOver(Message, frozen=True):
+class TakeOver(Message, Generic[Operand], frozen=True):
     """Repeat a peer's passes, to continue with `Backward` or `Upload`. The reply is `Done`."""
 
     attempt: AttemptId
     replica_hash: str
     microbatches: list[int]
-    operands: Operands
+    operands: Operands[Operand]
     oldest_attempt_number: int
 
     def get_payload_size(self) -> int:
@@ -340,7 +349,7 @@ class WeightGradient(Message, frozen=True):
         return len(self.payload)
 
 
-class Audit(Message, frozen=True):
+class Audit(Message, Generic[Operand], frozen=True):
     """Repeat a peer's passes. The reply is `Digests`.
 
     The audit of a share is a sequence of these requests, so that the worker computes while it
@@ -349,7 +358,7 @@ class Audit(Message, frozen=True):
 
     attempt: AttemptId
     replica_hash: str
-    operands: Operands
+    operands: Operands[Operand]
     summed_count: int | None = None
     """If set, add the weight gradients to the sum, which must have this many microbatches so far.
     0 starts a new sum."""
@@ -368,7 +377,51 @@ class Digests(Message, frozen=True):
     gradients, and then of the upload if the request has an `upload_format`."""
 
 
+class OpenChannel(Message, frozen=True):
+    """A notification: dial a relay of the stage, and send it `JoinChannel`."""
+
+    token: bytes
+    relay_name: str
+    address: str
+
+
+class JoinChannel(Message, frozen=True):
+    """The first notification on a channel. `download_rate` is as in `Join`."""
+
+    token: bytes
+    download_rate: Annotated[int, msgspec.Meta(gt=0, le=MAX_DOWNLOAD_RATE)] | None
+
+
+class CloseChannel(Message, frozen=True):
+    """A notification that ends an `OpenChannel`."""
+
+    token: bytes
+
+
+class PingChannel(Message, frozen=True):
+    """A relay's request, which the worker answers at once with `Done`."""
+
+
+class ExpectRequest(Message, frozen=True):
+    """A notification that stands for request `number` in the order. Numbers increase."""
+
+    number: int
+
+
+class BeginRequest(Message, frozen=True):
+    """A notification that the next request on this connection is `number`."""
+
+    number: int
+
+
+class SkipRequest(Message, frozen=True):
+    """A notification that request `number` may never arrive."""
+
+    number: int
+
+
 WORKER_MESSAGES = (
+    JoinChannel,
     Hello,
     Join,
     Ready,

@@ -25,6 +25,7 @@ from stagewise.protocol.framing import (
     encode_frame_parts,
 )
 from stagewise.protocol.parts import Buffer
+from stagewise.protocol.rate import RateEstimator
 from stagewise.transport.link import ClosedTransport
 from stagewise.transport.token_bucket import TokenBucket
 
@@ -209,6 +210,14 @@ class Connection:
         self.close(reason)
         if has_queue:
             self._stream.abort()
+
+    def set_rate_estimator(self, estimator: RateEstimator) -> None:
+        self._parser.rate_estimator = estimator
+
+    def add_rate_sample(self, byte_count: int, seconds: float) -> None:
+        """Count a frame that the peer has sent on another connection."""
+        self._parser.rate_estimator.add_sample(byte_count, seconds)
+        self.receive_bytes_per_second = self._parser.estimate_bytes_per_second()
 
     def discard_rate_samples(self) -> None:
         """Let the next large frame replace `receive_bytes_per_second`."""

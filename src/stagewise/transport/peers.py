@@ -27,6 +27,10 @@ def get_verifier_addresses(cluster: ClusterConfig) -> dict[str, str]:
     return {f"verifier-{index}": address for index, address in enumerate(cluster.verifiers)}
 
 
+def get_relay_addresses(cluster: ClusterConfig) -> dict[str, str]:
+    return {f"relay-{index}": address for index, address in enumerate(cluster.relays)}
+
+
 def extend_cluster(cluster: ClusterConfig, verifiers: Sequence[str]) -> ClusterConfig:
     """Return `cluster` with the addresses of `verifiers` at the indices that it lacks."""
     return replace(cluster, verifiers=(*cluster.verifiers, *verifiers[len(cluster.verifiers) :]))

@@ -25,6 +25,7 @@ from stagewise.protocol.trusted import (
     StageMessage,
     StageReport,
 )
+from stagewise.relay.results import MULTIPLICATIONS_PER_VALUE
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.ledger_state import LedgerState
@@ -38,7 +39,6 @@ from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage
 from stagewise.verifier.failures import REMOTE_ERRORS, describe_error, get_first_error
 from stagewise.verifier.scheduling.replica_feed import DeltaHistory
 from stagewise.verifier.stage import Stage, is_attempt_open
-from stagewise.verifier.tasks import MULTIPLICATIONS_PER_VALUE
 
 logger = logging.getLogger(__name__)
 

@@ -6,14 +6,17 @@ import functools
 import logging
 from collections import deque
 from collections.abc import Awaitable
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from stagewise import __version__
 from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
+from stagewise.protocol.relay import FetchPayload, JoinRelay, PayloadContent, RelayAdmission
 from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS, GetIntactStages, StoreBlobs
 from stagewise.protocol.strikes import PendingStrikes, WatchStrikes
 from stagewise.protocol.topology import NodeLocation
@@ -44,7 +47,7 @@ from stagewise.storage.mirror import LedgerMirror
 from stagewise.storage.successors import SuccessorGuard
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers, get_node_addresses
+from stagewise.transport.peers import Peers, get_node_addresses, get_verifier_addresses
 from stagewise.verifier.admission import Admissions
 from stagewise.verifier.attempt.flow import Sender
 from stagewise.verifier.durability import STORAGE_ERRORS
@@ -52,6 +55,7 @@ from stagewise.verifier.export import WeightExporter
 from stagewise.verifier.failures import FailureTracker
 from stagewise.verifier.hosting import REPAIR_SECONDS, HostedStage
 from stagewise.verifier.reachability import LinkProber
+from stagewise.verifier.relays.stage_relays import StageRelays
 from stagewise.verifier.resources import NO_LIMITS, ResourceLimits, measure_capacity, probe_disk
 from stagewise.verifier.supervision import run_with_restarts
 from stagewise.verifier.surplus import delete_surplus_copies
@@ -174,6 +178,10 @@ class Verifier:
         if isinstance(message, HandOff | Seal):
             self._deliver_to_inbox(message)
             return None
+        if isinstance(message, FetchPayload):
+            return self._get_relays(message.stage_index).fetch_payload(message)
+        if isinstance(message, JoinRelay):
+            return self._admit_relay(connection, message)
         if isinstance(message, StageMessage):
             return self._run_phase(message)
         if isinstance(message, Poll):
@@ -353,6 +361,22 @@ class Verifier:
             raise RequestError("stalled", f"{self._name} does not run stage {stage_index}")
         return self._stages[stage_index]
 
+    def _get_relays(self, stage_index: int) -> StageRelays:
+        if (stage := self._get_hosted_stage(stage_index).stage) is None:
+            raise RequestError("stalled", f"{self._name} is loading stage {stage_index}")
+        return stage.workers.relays
+
+    def _admit_relay(self, connection: Connection, request: JoinRelay) -> RelayAdmission:
+        if request.version != __version__:
+            raise RequestError("version_mismatch", f"this run needs stagewise {__version__}")
+        placements = self._mirror.state.placements
+        if not self._mirror.has_live_leader or request.stage_index >= len(placements):
+            raise RequestError("stalled", f"{self._name} waits for a coordinator")
+        if (owner := placements[request.stage_index].owner) == self._name:
+            self._get_relays(request.stage_index).add_relay(connection, request.address)
+        verifiers = get_verifier_addresses(self._peers.cluster)
+        return RelayAdmission(owner, verifiers, self._config.cluster.failover_seconds)
+
     def _deliver_to_inbox(self, message: HandOff | Seal) -> None:
         inbox = self._get_hosted_stage(message.stage_index).get_inbox(message.attempt)
         inbox.put(message.direction, message)
@@ -389,8 +413,13 @@ class Verifier:
     def _create_sender(self, neighbours: dict[int, Connection]) -> Sender:
         """One connection carries a whole pass, so a confirmed `Seal` confirms its hand-offs."""
 
-        def send_message(message: HandOff | Seal) -> asyncio.Future[Done] | None:
+        def send_message(message: HandOff | Seal | FetchPayload) -> asyncio.Future[Any] | None:
             connection = neighbours.get(message.stage_index)
+            if isinstance(message, FetchPayload):
+                if connection is not None:
+                    return connection.call(message, PayloadContent)
+                relays = self._get_relays(message.stage_index)
+                return asyncio.ensure_future(relays.fetch_payload(message))
             if connection is None:
                 self._deliver_to_inbox(message)
             elif isinstance(message, Seal):

@@ -23,6 +23,7 @@ from stagewise.protocol.trusted import (
     ReduceReport,
     StageReport,
 )
+from stagewise.relay.store import RelayError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.training.divergence import find_divergence
 from stagewise.training.state import StageState, StateUpdate, apply_gradient
@@ -75,21 +76,30 @@ class Stage:
         tasks = StageTasks(
             self._host, plan.attempt, ledger.attempt_count, replica.replica_hash, self._codecs, pool
         )
+        tasks.payloads.call_neighbour = send
+        self.workers.relays.begin_attempt(tasks.payloads)
         attempt = self._attempts[plan.attempt] = OpenAttempt(plan, tasks, replica, inbox, send)
         del replica  # The attempt must not keep a large stage's old weights.
         self.workers.probes.begin_attempt(tasks)
-        return await attempt.run_flow()
+        async with tasks.payloads.cancel_on_loss():
+            return await attempt.run_flow()
 
     async def reduce_gradients(self, request: Reduce) -> ReduceReport:
         """Run one round: collect, audit and sum the uploads of the admitted microbatches."""
         await self.workers.probes.wait_for_late_probes(self._compute_audit_timeout())
-        return await self._get_open_attempt(request.attempt).run_round(request.admitted)
+        attempt = self._get_open_attempt(request.attempt)
+        async with attempt.tasks.payloads.cancel_on_loss():
+            return await attempt.run_round(request.admitted)
 
     async def finish_audits(self, request: FinishAudits) -> AuditReport:
         if (attempt := self._attempts.get(request.attempt)) is None:
             return AuditReport([], [])
         timeout_seconds = self._compute_audit_timeout() if request.has_timeout else None
-        return await attempt.reduction.finish_audits(request.admitted, timeout_seconds)
+        try:
+            async with attempt.tasks.payloads.cancel_on_loss():
+                return await attempt.reduction.finish_audits(request.admitted, timeout_seconds)
+        except RelayError:
+            return AuditReport([], [])
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
         """Compute and store the next state. `follow_ledger` adopts it once it is committed."""
@@ -132,7 +142,11 @@ class Stage:
         """Store the strikes that explain a refusal, so that the next attempt can succeed."""
         problem = None
         if (attempt := self._attempts.get(request.attempt)) is not None:
-            problem = await attempt.find_problem(set(request.tainted))
+            try:
+                async with attempt.tasks.payloads.cancel_on_loss():
+                    problem = await attempt.find_problem(set(request.tainted))
+            except RelayError as error:
+                problem = error.detail
             self._undecided_count = max(self._undecided_count, attempt.auditors.undecided_count)
         self.workers.pool.violators.record_refusal(request.attempt.number, request.tainted)
         self.workers.allow_settling()
@@ -163,13 +177,13 @@ class Stage:
         self.workers.audited_counts = ledger.audited_microbatch_counts
         for attempt_id in list(self._attempts):
             if not is_attempt_open(attempt_id, ledger):
-                self._attempts.pop(attempt_id).close()
+                self._close_attempt(attempt_id)
         self.workers.update_workers()
         return True
 
     def close_attempts(self) -> None:
-        while self._attempts:
-            self._attempts.popitem()[1].close()
+        for attempt_id in reversed(list(self._attempts)):
+            self._close_attempt(attempt_id)
 
     def create_report(self, ledger: LedgerState) -> StageReport:
         workers = self.workers
@@ -189,6 +203,10 @@ class Stage:
             required_worker_count=max(required_count, self._undecided_count + 1),
             download=workers.feed.get_download_blob(),
         )
+
+    def _close_attempt(self, attempt_id: AttemptId) -> None:
+        self._attempts.pop(attempt_id).close()
+        self.workers.relays.end_attempt(attempt_id)
 
     def _compute_start_count(self, ledger: LedgerState) -> int:
         """Only the first attempt waits for newcomers. An evicted worker counts as joined."""

@@ -4,14 +4,15 @@ import asyncio
 import mmap
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
 
-from stagewise.codecs.errors import CodecError
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.worker_states import Origin
 from stagewise.numerics.buffers import REUSE_MIN_BYTES, allocate_bytes
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import AttemptId
+from stagewise.protocol.relay import Results
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import (
     DIGEST_SIZE,
@@ -29,9 +30,10 @@ from stagewise.protocol.worker import (
     WeightGradient,
     compute_digest,
 )
+from stagewise.relay.results import decode_results, describe_wrong_sizes, select_hand_off_host
 from stagewise.transport.connection import Reply
 from stagewise.transport.host import Host
-from stagewise.transport.inline import select_compute_host
+from stagewise.verifier.relays.payloads import AttemptPayloads
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
@@ -50,8 +52,6 @@ MAX_TASK_TRANSFER_SECONDS = 0.005
 TASK_SIZE_PER_DEPTH = 8
 # A bulk request with more tokens computes no faster, and delays the worker's hand-offs for longer.
 MAX_BULK_TOKEN_COUNT = 512
-# The approximate cost of decoding and inspecting one value of a hand-off or an upload.
-MULTIPLICATIONS_PER_VALUE = 256
 # On a faster uplink, compressing a result takes longer than sending the bytes that it saves.
 MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = 20e6
 
@@ -89,8 +89,8 @@ class StageTasks:
         self._trained: dict[int, set[int]] = defaultdict(set)
         """By worker ID, the microbatches whose weight gradient it has had the operands for."""
         self._compressed_size = self._decompressed_size = 0
-        element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
-        self.hand_off_host = select_compute_host(host, MULTIPLICATIONS_PER_VALUE * element_count)
+        self.hand_off_host = select_hand_off_host(host, codecs)
+        self.payloads = AttemptPayloads(host, attempt, codecs)
 
     def get_origin(self, link: WorkerLink) -> Origin:
         """Return the origin of the results that are requested next."""
@@ -137,7 +137,13 @@ class StageTasks:
         link.last_task_attempt = max(link.last_task_attempt, self.attempt.number)
         queue = Queue.AUDITS if self._is_probe else queue
         return link.send_request(
-            message, reply_type, cost, queue, self.replica_hash, has_deadline=not self._is_probe
+            message,
+            reply_type,
+            cost,
+            queue,
+            self.replica_hash,
+            has_deadline=not self._is_probe,
+            route=self.payloads.route_request,
         )
 
     async def request_forward(self, work_items: Sequence[WorkItem]) -> bool:
@@ -252,8 +258,7 @@ class StageTasks:
     ) -> bool:
         """Return whether the sizes are as expected. Otherwise the reply is malformed."""
         if (sizes := list(map(len, payloads))) != expected:
-            detail = f"the payload sizes were {sizes[:8]}, and {expected[:8]} were expected"
-            self._reject_malformed_reply(link, origin, detail)
+            self._reject_malformed_reply(link, origin, describe_wrong_sizes(sizes, expected))
         return sizes == expected
 
     def _prepare_sum(self, share: Sequence[WorkItem]) -> list[WorkItem]:
@@ -282,7 +287,10 @@ class StageTasks:
         return ResultFormat.PAYLOAD
 
     async def _request_results(
-        self, work_items: Sequence[WorkItem], direction: Direction, request: Forward | Backward
+        self,
+        work_items: Sequence[WorkItem],
+        direction: Direction,
+        request: Forward[Any] | Backward[Any],
     ) -> bool:
         link, count, codecs = work_items[0].link, len(work_items), self.codecs
         origin, has_digests = self.get_origin(link), request.result_format is ResultFormat.DIGEST
@@ -291,36 +299,28 @@ class StageTasks:
             kind, size = RequestKind.FORWARD, codecs.output_size
         reply_size = count * (DIGEST_SIZE if has_digests else size)
         cost = RequestCost(kind, request.get_payload_size(), reply_size, count)
-        if (reply := await self.send_task(link, request, Tensors, cost)) is None:
+        reply: Tensors | Results | None = await self.send_task(link, request, Tensors, cost)
+        if isinstance(reply, Tensors):  # Otherwise its route has decoded it.
+            reply = await self.hand_off_host.run_blocking(decode_results, codecs, request, reply)
+        if reply is None:
             return False
-        try:
-            payloads, digests = await self.hand_off_host.run_blocking(
-                self._decode_results, request, reply.payloads
-            )
-        except CodecError as error:
-            self._reject_malformed_reply(link, origin, str(error))
-            return False
-        expected = [DIGEST_SIZE if has_digests else size * bool(item) for item in payloads[:count]]
-        if not self.check_sizes(
-            link, origin, payloads, expected + [size] * (count - len(expected))
-        ):
+        if reply.error is not None:
+            self._reject_malformed_reply(link, origin, reply.error)
             return False
         if request.result_format is ResultFormat.RESIDUAL:
-            self._compressed_size += reply.get_payload_size()
-            self._decompressed_size += sum(map(len, payloads))
-        for work, payload, digest in zip(work_items, payloads, digests, strict=True):
-            work.results[direction] = Result(link.worker_id, digest, origin, payload)
+            self._compressed_size += reply.reply_size
+            self._decompressed_size += sum(map(len, reply.payloads))
+        for index, work in enumerate(work_items):
+            measured = reply.payloads[index], reply.magnitudes[index]
+            work.results[direction] = Result(
+                link.worker_id, reply.digests[index], origin, *measured
+            )
+            # An audit takes the operand from where the result is.
+            if direction is Direction.FORWARD:
+                work.input = reply.operands[index]
+            else:
+                work.output_gradient = reply.operands[index]
         return True
-
-    def _decode_results(
-        self, request: Forward | Backward, payloads: list[bytes]
-    ) -> tuple[list[bytes], list[bytes]]:
-        """Return the payloads without their residual code, and the digests of the results."""
-        if request.result_format is ResultFormat.DIGEST:
-            return payloads, payloads
-        if request.result_format is ResultFormat.RESIDUAL and self.codecs.residual is not None:
-            payloads = self.codecs.residual.decompress(payloads, request.get_hand_offs())
-        return payloads, list(map(compute_digest, payloads))
 
     def _reject_malformed_reply(self, link: WorkerLink, origin: Origin, detail: str) -> None:
         self.pool.strikes.add_strike(link.worker_id, origin, "malformed", detail)

@@ -1,14 +1,16 @@
 """What a verifier keeps about each microbatch and each upload of an attempt."""
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from stagewise.detection.hand_offs.observation import Flag, Observation
 from stagewise.detection.worker_states import Origin
+from stagewise.protocol.payloads import Payload
 from stagewise.protocol.records import Hop
 from stagewise.protocol.trusted import Direction
-from stagewise.protocol.worker import Operands, UploadFormat, compute_digest
+from stagewise.protocol.worker import Operands, UploadFormat, get_digest
 from stagewise.verifier.scheduling.link import WorkerLink
 
 HOP_DIGEST_SIZE = 8
@@ -53,7 +55,8 @@ class Claim:
 class Result(Claim):
     """An output or an input gradient."""
 
-    payload: bytes = b""
+    payload: Payload = b""
+    magnitude: float = math.inf
     observation: Observation | None = None
 
 
@@ -85,20 +88,20 @@ class WorkItem:
     """One microbatch at one stage."""
 
     microbatch: int
-    input: bytes
+    input: Payload
     labels: bytes
     link: WorkerLink
     """The worker of its next task."""
-    output_gradient: bytes = b""
+    output_gradient: Payload = b""
     results: dict[Direction, Result] = field(default_factory=dict)
     is_held_out: bool = False
 
     @property
-    def output(self) -> bytes:
+    def output(self) -> Payload:
         return self.results[Direction.FORWARD].payload
 
     @property
-    def input_gradient(self) -> bytes:
+    def input_gradient(self) -> Payload:
         return self.results[Direction.BACKWARD].payload
 
     @property
@@ -125,7 +128,7 @@ def list_observations(work_items: Iterable[WorkItem], direction: Direction) -> l
     return [item for work in work_items if (item := work.results[direction].observation)]
 
 
-def collect_operands(work_items: Sequence[WorkItem]) -> Operands:
+def collect_operands(work_items: Sequence[WorkItem]) -> Operands[Payload]:
     """Return what a peer needs to repeat the passes that all of `work_items` have had."""
     has_backward = all(Direction.BACKWARD in work.results for work in work_items)
     return Operands(
@@ -140,9 +143,9 @@ def describe_hops(work_items: Sequence[WorkItem]) -> list[Hop]:
     hops = []
     for work in work_items:
         digests = (
-            compute_digest(work.input),
+            get_digest(work.input),
             work.results[Direction.FORWARD].digest,
-            compute_digest(work.output_gradient),
+            get_digest(work.output_gradient),
             work.results[Direction.BACKWARD].digest,
         )
         hops.append(Hop(work.worker_ids, *(digest[:HOP_DIGEST_SIZE] for digest in digests)))

@@ -24,6 +24,7 @@ from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.verifier.audits.probes import Probes
 from stagewise.verifier.maintenance import MAX_LINK_SAMPLE_SIZE, WorkerMaintenance
+from stagewise.verifier.relays.stage_relays import StageRelays
 from stagewise.verifier.scheduling.deadlines import Deadlines
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import NO_WORKER_CAUSE, WorkerPool
@@ -32,6 +33,8 @@ from stagewise.verifier.scheduling.worker_status import describe_worker
 
 # Workers take two seconds of silence as a sign that their verifier may have been replaced.
 PROGRESS_SECONDS = 0.7
+# After this many such intervals without a leader, the relays look for a new owner of the stage.
+MAX_LEADERLESS_COUNT = 4
 # After a start, a takeover or a refusal, the stage waits this long for most of its workers.
 SETTLE_SECONDS = 1.5
 SETTLED_FRACTION = 0.75
@@ -52,6 +55,7 @@ class StageWorkers:
     ) -> None:
         self._config = config
         self.pool = WorkerPool(config, codecs, detector)
+        self.relays = StageRelays(host, config, self.pool)
         self.deadlines = Deadlines(config, self.pool)
         self.probes = Probes(host, codecs, self.pool)
         self.feed = ReplicaFeed(
@@ -85,6 +89,7 @@ class StageWorkers:
                 while True:
                     group.create_task(self.maintenance.maintain_worker(await self._new_links.get()))
         finally:
+            self.relays.close()
             for link in list(self.pool.links.values()):
                 link.connection.close("this verifier no longer runs the stage")
 
@@ -108,6 +113,7 @@ class StageWorkers:
         connection.closed.add_done_callback(lambda _: self.pool.remove_link(link))
         self.feed.adopt_declared_replicas(link)
         self.pool.add_link(link)
+        self.relays.add_worker(link)
         self._new_links.put_nowait(link)
 
     def disconnect_ineligible(self, eligible_ids: Container[int]) -> None:
@@ -194,9 +200,12 @@ class StageWorkers:
         return self.run_activity or TRAINING_ACTIVITY
 
     async def _send_progress(self, has_leader: Callable[[], bool]) -> None:
-        detector = self.pool.detector
+        detector, leaderless_count = self.pool.detector, 0
         while True:
             await asyncio.sleep(PROGRESS_SECONDS)
+            leaderless_count = 0 if has_leader() else leaderless_count + 1
+            if leaderless_count > MAX_LEADERLESS_COUNT:
+                self.relays.disconnect_relays(NO_LEADER_ACTIVITY)
             for link in list(self.pool.links.values()):
                 accepted_count = self.accepted_counts.get(link.worker_id, 0)
                 audited_count = self.audited_counts.get(link.worker_id, 0)

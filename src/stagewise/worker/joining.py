@@ -57,9 +57,7 @@ class Joiner:
         self._is_enrolled = bool(known_verifiers)
         self._key = key
         self._name = name[:MAX_NAME_LENGTH]
-        self._download_rate = (
-            math.ceil(download_rate) if download_rate < MAX_DOWNLOAD_RATE else None
-        )
+        self.download_rate = math.ceil(download_rate) if download_rate < MAX_DOWNLOAD_RATE else None
         self._timeout_seconds = MIN_JOIN_TIMEOUT_SECONDS
         self._handshake_seconds = 0.0
         self._lost_owner: str | None = None
@@ -212,7 +210,7 @@ class Joiner:
                 signature,
                 self._ticket,
                 self._name,
-                self._download_rate,
+                self.download_rate,
                 self._lost_owner,
                 wait_seconds,
                 self._is_enrolled,

@@ -17,6 +17,7 @@ from stagewise.protocol.worker import (
 )
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
+from stagewise.worker.channels import RelayChannels
 from stagewise.worker.costs import count_pass_flops
 from stagewise.worker.engine import Engine, can_batch
 from stagewise.worker.errors import WorkerError
@@ -65,14 +66,14 @@ class Session:
         self._failure: WorkerError | None = None
         self._joiner: Joiner | None = None
         engine.begin_connection()
-        connection.handler = self._accept_request
+        self._channels = RelayChannels(host, connection, self._accept_request)
 
     async def run(self, joiner: Joiner, owner: str, drain: asyncio.Event) -> str | None:
         """Serve until the connection ends. Return the verifier to dial next, if it is known.
 
         Raises `WorkerError` if the device is faulty.
         """
-        self._joiner = joiner
+        self._joiner, self._channels.download_rate = joiner, joiner.download_rate
         async with asyncio.TaskGroup() as tasks:
             # A verifier replies once it has loaded the stage, which may move before then.
             tasks.create_task(self._send_ready(owner))

@@ -44,7 +44,7 @@ from stagewise.detection.hand_offs.rules import (
     find_cohort_outliers,
     select_thresholds,
 )
-from stagewise.detection.hand_offs.sketch import Sketcher, create_projection
+from stagewise.detection.hand_offs.sketch import Sketcher, Tables, create_projection
 from stagewise.model.layout import StageLayout
 
 MIN_ROUNDING_ENERGY = 1e-4
@@ -66,16 +66,21 @@ class Inspector:
         layout: StageLayout,
         hand_off_codec: str,
         secret: bytes,
-        replica: Tensor,
+        replica: Tensor | Tables,
         baselines: tuple[Baseline, Baseline],
         is_untrained: bool,
     ) -> None:
-        """`baselines` are forward and backward. `is_untrained`: the weights are still random."""
-        self._layout, self._baselines, self._is_untrained = layout, baselines, is_untrained
-        self._secret = secret
-        self._sketcher: Sketcher | Tensor = replica
+        """`baselines` are forward and backward. `is_untrained`: the weights are still random.
+
+        With `Tables` in place of the replica, it can only observe.
+        """
+        self._layout, self.baselines, self._is_untrained = layout, baselines, is_untrained
+        self.secret = secret
+        self._sketcher: Sketcher | Tensor | Tables = replica
         """The replica, until `load_sketcher` has copied what it needs."""
-        self._weight_sample = sample_weights(replica)
+        self._weight_sample = (
+            sample_weights(replica) if isinstance(replica, Tensor) else np.empty(0)
+        )
         codec = HandOffCodec(hand_off_codec, 1, layout.model.hidden_size)
         self._rounding_energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
         self._forward_predictor = self._fit_predictor(baselines[0].moments, is_forward=True)
@@ -83,8 +88,8 @@ class Inspector:
 
     def load_sketcher(self) -> Sketcher:
         """The first call copies the embedding or the head, and releases the replica."""
-        if isinstance(sketcher := self._sketcher, Tensor):
-            projection = create_projection(self._layout, self._secret)
+        if not isinstance(sketcher := self._sketcher, Sketcher):
+            projection = create_projection(self._layout, self.secret)
             self._sketcher = sketcher = Sketcher(self._layout, sketcher, projection)
         return sketcher
 
@@ -173,9 +178,10 @@ class Inspector:
         worker_ids = [item.worker_id for item in clean]
         lower, upper, spreads = compute_statistics(_stack_features(clean), worker_ids)
         interleaved = group_rows(worker_ids).T
-        indices = interleaved[interleaved >= 0][:MAX_BASELINE_MICROBATCHES].tolist()
+        indices, moments = interleaved[interleaved >= 0].tolist(), baseline.moments
         rows = [rows for index in indices if (rows := clean[index].rows) is not None]
-        moments = update_moments(baseline.moments, np.concatenate(rows)) if rows else None
+        if rows := rows[:MAX_BASELINE_MICROBATCHES]:
+            moments = update_moments(moments, np.concatenate(rows))
         current = Statistics((lower + upper) / 2, spreads)
         if rows and baseline.moments is None and not self._is_untrained:
             # The slope depends on the whitening, which the first results of a checkpoint lack.
@@ -196,7 +202,7 @@ class Inspector:
 
         The checksum does not involve the losses. See also `find_rescaling`.
         """
-        statistics = self._baselines[0 if is_forward else 1].statistics
+        statistics = self.baselines[0 if is_forward else 1].statistics
         if statistics is None or self._is_untrained or (self._layout.is_last and is_forward):
             return False
         return _select_measured(violations) == violations
@@ -207,7 +213,7 @@ class Inspector:
         The checksum still holds if all its terms are scaled. An activation that passed rules that
         out for the input gradient of a middle stage.
         """
-        statistics = self._baselines[0 if is_forward else 1].statistics
+        statistics = self.baselines[0 if is_forward else 1].statistics
         if (
             statistics is None
             or result.features is None
@@ -220,7 +226,7 @@ class Inspector:
         """Return whether the statistics would miss a doubled loss, as with a large vocabulary."""
         if not self._layout.is_last or self._is_untrained:
             return False
-        statistics = self._baselines[0].statistics
+        statistics = self.baselines[0].statistics
         return statistics is None or not can_flag_doubled_losses(
             statistics.centers, statistics.spreads
         )
@@ -243,7 +249,7 @@ class Inspector:
             else:
                 centers = predict_untrained_centers(medians)
             return Statistics(centers, np.zeros_like(centers)), 0.0
-        baseline = self._baselines[0 if is_forward else 1]
+        baseline = self.baselines[0 if is_forward else 1]
         if baseline.weight_sample is None:
             return baseline.statistics, 0.0
         return baseline.statistics, compute_weight_change(

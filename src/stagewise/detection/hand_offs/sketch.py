@@ -10,6 +10,7 @@ import functools
 import math
 
 import blake3
+import msgspec
 import numpy as np
 import torch
 from torch import Tensor
@@ -56,25 +57,43 @@ def _gather_rows(table: np.ndarray, indices: np.ndarray) -> np.ndarray:
     return np.left_shift(table[indices], 16, dtype=np.uint32).view(np.float32)
 
 
+class Tables(msgspec.Struct, array_like=True):
+    """What the sketches need of the weights. A table that the stage lacks is empty."""
+
+    embedding: np.ndarray
+    head: np.ndarray
+    mean_head_row: np.ndarray
+    final_gain: np.ndarray
+    max_loss: float
+
+
+def _copy_tables(layout: StageLayout, replica: Tensor) -> Tables:
+    empty, model = np.empty(0, np.float32), layout.model
+    tables = Tables(empty, empty, empty, empty, math.inf)
+    tensors = layout.split(replica.detach()) if layout.is_first or layout.is_last else {}
+    if layout.is_first:
+        tables.embedding = _copy_table(tensors[EMBEDDING_NAME])
+    if layout.is_last:
+        tables.head, head = _copy_table(tensors[HEAD_NAME]), tensors[HEAD_NAME].numpy()
+        tables.mean_head_row = head.mean(0)
+        tables.final_gain = tensors[FINAL_NORM_NAME].numpy().copy()
+        # The final norm bounds the hidden state, and so every logit.
+        row_norm = np.sqrt(np.vecdot(head, head).max())
+        max_logit = float(row_norm * np.abs(tables.final_gain).max()) * math.sqrt(model.hidden_size)
+        tables.max_loss = 2 * max_logit + math.log(model.vocabulary_size)
+    return tables
+
+
 class Sketcher:
     """Computes the sketches of one attempt. Instances are immutable."""
 
-    def __init__(self, layout: StageLayout, replica: Tensor, projection: Projection | None) -> None:
+    def __init__(
+        self, layout: StageLayout, replica: Tensor | Tables, projection: Projection | None
+    ) -> None:
         self._model = layout.model
         self._projection = projection
-        if layout.is_first or layout.is_last:
-            tensors = layout.split(replica.detach())
-            if layout.is_first:
-                self._embedding = _copy_table(tensors[EMBEDDING_NAME])
-            if layout.is_last:
-                self._head, head = _copy_table(tensors[HEAD_NAME]), tensors[HEAD_NAME].numpy()
-                self._mean_head_row = head.mean(0)
-                self._final_gain = tensors[FINAL_NORM_NAME].numpy().copy()
-                # The final norm bounds the hidden state, and so every logit.
-                row_norm = np.sqrt(np.vecdot(head, head).max())
-                max_gain = np.abs(self._final_gain).max()
-                max_logit = float(row_norm * max_gain) * math.sqrt(self._model.hidden_size)
-                self.max_loss = 2 * max_logit + math.log(self._model.vocabulary_size)
+        self.tables = replica if isinstance(replica, Tables) else _copy_tables(layout, replica)
+        self.max_loss = self.tables.max_loss
 
     def project_rows(self, hand_offs: EncodedHandOffs) -> np.ndarray:
         """Return [batch, tokens, sketch]. Non-finite tokens stay so."""
@@ -83,12 +102,14 @@ class Sketcher:
         return project_tokens(hand_offs, self._projection)
 
     def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
-        return _gather_rows(self._embedding, token_ids)
+        return _gather_rows(self.tables.embedding, token_ids)
 
     def compute_channel_logits(self, channel: int) -> np.ndarray:
         """Return the float64 logits of a large hidden state that is zero except in `channel`."""
-        [column] = _gather_rows(self._head.T, np.array([channel])).astype(np.float64)
-        logits: np.ndarray = column * self._final_gain[channel] * math.sqrt(self._model.hidden_size)
+        [column] = _gather_rows(self.tables.head.T, np.array([channel])).astype(np.float64)
+        logits: np.ndarray = (
+            column * self.tables.final_gain[channel] * math.sqrt(self._model.hidden_size)
+        )
         return logits
 
     def compute_label_references(
@@ -100,9 +121,9 @@ class Sketcher:
         alignment rises, and the input gradient is near that sketch times `1 - exp(-loss)`.
         """
         _, token_count, hidden_size = inputs.shape
-        label_rows = _gather_rows(self._head, labels)
-        label_rows -= self._mean_head_row
-        label_rows *= self._final_gain
+        label_rows = _gather_rows(self.tables.head, labels)
+        label_rows -= self.tables.mean_head_row
+        label_rows *= self.tables.final_gain
         mean_squares = np.vecdot(inputs, inputs) / hidden_size + self._model.norm_epsilon
         inverse_rms = mean_squares**-0.5
         alignments = np.vecdot(label_rows, inputs) * inverse_rms

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from stagewise.protocol.base import RequestError
+from stagewise.protocol.relay import FetchPayload
 from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Seal
 from stagewise.verifier.attempt.early_uploads import EarlyUploads
 from stagewise.verifier.attempt.inspection import Inspection
@@ -50,8 +51,8 @@ class Inbox:
         return events
 
 
-Sender = Callable[[HandOff | Seal], asyncio.Future[Any] | None]
-"""Delivers a message to the stage that it addresses. The future, if any, confirms a `Seal`."""
+Sender = Callable[[HandOff | Seal | FetchPayload], asyncio.Future[Any] | None]
+"""Delivers a message to the stage that it addresses. The future, if any, has the reply."""
 
 
 class Flow:
@@ -95,7 +96,7 @@ class Flow:
         if self._layout.is_first:
             microbatches = list(range(len(plan.tokens)))
             address = (plan.attempt, plan.stage_index, Direction.FORWARD)
-            self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, plan.tokens))
+            self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, [*plan.tokens]))
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
         async with self._group:
             self._group.create_task(self._run_forward_pass())

@@ -1,6 +1,7 @@
 """The statistical checks of one attempt's hand-offs and uploads."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
@@ -9,11 +10,14 @@ from torch import Tensor
 
 from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
-from stagewise.detection.hand_offs.observation import Flag, Observation
+from stagewise.detection.hand_offs.observation import Flag
 from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.detection.uploads.magnitude import measure_upload
 from stagewise.detection.violators import Results
+from stagewise.protocol.payloads import get_content
 from stagewise.protocol.trusted import Direction
+from stagewise.relay.store import RelayError
+from stagewise.verifier.relays.observer import Observer
 from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import (
@@ -52,12 +56,12 @@ class Inspection:
         )
         self._table_copy: asyncio.Future[None] | None = None
         arguments = replica.values, tasks.host.random.getrandbits(63)
-        if codecs.layout.parameter_count <= MAX_INLINE_COPY_PARAMETERS:
-            self._copy_tables(*arguments)
+        self._observer = Observer(tasks, self.inspector)
+        if codecs.layout.parameter_count > MAX_INLINE_COPY_PARAMETERS or tasks.payloads.relays:
+            copy = asyncio.ensure_future(tasks.host.run_blocking(self._copy_tables, *arguments))
+            self._table_copy = asyncio.ensure_future(self._distribute_tables(copy))
         else:
-            self._table_copy = asyncio.ensure_future(
-                tasks.host.run_blocking(self._copy_tables, *arguments)
-            )
+            self._copy_tables(*arguments)
         self._checksum_lock = asyncio.Lock()
         self._has_passed_upload = False
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
@@ -78,24 +82,21 @@ class Inspection:
         self, direction: Direction, work_items: list[WorkItem]
     ) -> list[WorkItem]:
         """Return the work items whose results are in range, and flag the others."""
-        codecs = self._codecs
-        if direction is Direction.BACKWARD and codecs.layout.is_first:
+        if direction is Direction.BACKWARD and self._codecs.layout.is_first:
             return work_items
-        codec = codecs.output if direction is Direction.FORWARD else codecs.hand_off
-        limit = MAX_MAGNITUDES[direction]
         for result in (work.results[direction] for work in work_items):
-            if not (result.payload and codec.measure_magnitude(result.payload) < limit):
+            if not result.magnitude < MAX_MAGNITUDES[direction]:
                 result.flag = NOT_FINITE_FLAG
         return [work for work in work_items if work.results[direction].flag is None]
 
     async def inspect_results(self, direction: Direction, work_items: list[WorkItem]) -> None:
         """Measure finite results. Those of the forward pass must be measured first."""
-        is_forward = direction is Direction.FORWARD
         await self._wait_for_tables()
-        observe = self._observe_forward if is_forward else self._observe_backward
-        observations = await self.map_batches(observe, work_items)
-        for work, observation in zip(work_items, observations, strict=True):
-            work.results[direction].observation = observation
+        size, observe = self.batch_size, self._observer.observe_results
+        if len(work_items) <= size:
+            return await observe(direction, work_items)
+        starts = range(0, len(work_items), size)
+        await asyncio.gather(*(observe(direction, work_items[start:][:size]) for start in starts))
 
     def flag_results(self, direction: Direction, cohort: Sequence[WorkItem]) -> None:
         """Compare the measured results with the baseline and with each other."""
@@ -129,7 +130,8 @@ class Inspection:
         worker. One such upload that passes is therefore enough for the attempt.
         """
         codec = self._codecs.get_gradient_codec(upload.upload_format.codec)
-        inputs = [work.input for work in upload.share]
+        has_tokens = self._codecs.layout.is_first
+        inputs = [get_content(work.input) if has_tokens else b"" for work in upload.share]
         upload.magnitude, upload.flag = await self._tasks.host.run_blocking(
             measure_upload, codec, self._codecs.layout, inputs, upload.payload
         )
@@ -144,43 +146,37 @@ class Inspection:
                 self._has_passed_upload = upload.flag is None
 
     async def _flag_upload(self, upload: UploadClaim) -> None:
-        upload.flag = await self._tasks.host.run_blocking(self._evaluate_checksum, upload)
+        rows = await self._tasks.payloads.resolve_references(
+            [
+                [work.input, work.output, work.output_gradient, work.input_gradient]
+                for work in upload.share
+            ]
+        )
+        columns = [list(map(get_content, column)) for column in zip(*rows, strict=True)]
+        upload.flag = await self._tasks.host.run_blocking(self._evaluate_checksum, upload, columns)
         self.record_upload_flag(upload)
 
     def _copy_tables(self, replica: Tensor, checksum_seed: int) -> None:
         self.inspector.load_sketcher()
         self._checksum = UploadChecksum(self._codecs, replica, checksum_seed)
 
+    async def _distribute_tables(self, copy: asyncio.Future[None]) -> None:
+        await copy
+        if self._tasks.payloads.relays:
+            with contextlib.suppress(RelayError):  # It has ended the attempt.
+                await self._observer.send_inspector()
+
     async def _wait_for_tables(self) -> None:
         if self._table_copy is not None:
             await asyncio.shield(self._table_copy)
 
-    def _evaluate_checksum(self, upload: UploadClaim) -> Flag | None:
+    def _evaluate_checksum(self, upload: UploadClaim, payloads: list[list[bytes]]) -> Flag | None:
+        inputs, outputs, output_gradients, input_gradients = payloads
         return self._checksum.evaluate_upload(
-            [work.input for work in upload.share],
-            [work.output for work in upload.share],
-            [work.output_gradient for work in upload.share],
-            [work.input_gradient for work in upload.share],
+            inputs,
+            outputs,
+            output_gradients,
+            input_gradients,
             create_decoder(self._codecs, upload),
             self._codecs.get_gradient_codec(upload.upload_format.codec).relative_error,
-        )
-
-    def _observe_forward(self, work_items: Sequence[WorkItem]) -> list[Observation]:
-        return self.inspector.observe_forward(
-            [work.results[Direction.FORWARD].worker_id for work in work_items],
-            [work.microbatch for work in work_items],
-            *self._codecs.view_forward(
-                [work.input for work in work_items], [work.output for work in work_items]
-            ),
-            self._codecs.decode_labels([work.labels for work in work_items]),
-        )
-
-    def _observe_backward(self, work_items: Sequence[WorkItem]) -> list[Observation]:
-        return self.inspector.observe_backward(
-            [work.results[Direction.BACKWARD].worker_id for work in work_items],
-            list_observations(work_items, Direction.FORWARD),
-            *self._codecs.view_backward(
-                [work.output_gradient for work in work_items],
-                [work.input_gradient for work in work_items],
-            ),
         )

@@ -15,6 +15,7 @@ from stagewise.detection.hand_offs.known_answers import (
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.detection.worker_states import State
 from stagewise.protocol.base import RequestError
+from stagewise.protocol.payloads import get_content
 from stagewise.protocol.status import DIVERGENCE_PREFIX, REPAIR_ADVICE
 from stagewise.protocol.trusted import Direction
 from stagewise.storage.blob_progress import cancel_tasks
@@ -85,7 +86,7 @@ class KnownLosses:
                 continue
             result = work.results[Direction.FORWARD]
             if not await self._tasks.hand_off_host.run_blocking(
-                self._are_losses_right, work.output
+                self._are_losses_right, get_content(work.output)
             ):
                 result.flag = WRONG_LOSSES_FLAG
             self._inspection.record_flags(link.worker_id, "known losses", {work.microbatch: result})

@@ -10,6 +10,7 @@ from torch import Tensor
 from stagewise.detection.uploads.magnitude import flag_large_uploads
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.protocol.base import RequestError
+from stagewise.protocol.payloads import get_content
 from stagewise.protocol.trusted import AuditReport, Direction, ReduceReport
 from stagewise.verifier.attempt.gradient_sum import (
     compute_squared_norm,
@@ -205,7 +206,8 @@ class Reduction:
         )
         losses = [0.0] * len(held_out)
         if held_out and codecs.layout.is_last:
-            losses = codecs.decode_outputs([work.output for work in held_out]).mean(1).tolist()
+            outputs = [get_content(work.output) for work in held_out]
+            losses = codecs.decode_outputs(outputs).mean(1).tolist()
         squared_norm = loss_sum = 0.0
         if not rejected:
             self._known_losses.require_right_answer()
@@ -248,6 +250,6 @@ class Reduction:
         )
         total, loss_sum = sum_uploads(codecs.layout, decoders, factors), 0.0
         if codecs.layout.is_last:
-            outputs = [work.output for work in self.admitted]
+            outputs = [get_content(work.output) for work in self.admitted]
             loss_sum = float(codecs.decode_outputs(outputs).mean(dim=1).sum())
         return total, compute_squared_norm(codecs.layout, total), loss_sum

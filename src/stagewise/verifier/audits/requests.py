@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
 
+from stagewise.protocol.payloads import Payload
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import DIGEST_SIZE, Audit, Digests
 from stagewise.verifier.audits.auditors import Auditors
@@ -48,7 +49,7 @@ class ReviewRequest:
 
     def _create_parts(
         self, work_items: Sequence[WorkItem], upload: UploadClaim | None
-    ) -> Iterator[tuple[Audit, list[Claim]]]:
+    ) -> Iterator[tuple[Audit[Payload], list[Claim]]]:
         """Yield each request, and the claims in the order of its digests."""
         tasks, size = self._tasks, self._tasks.count_bulk_microbatches(self.link)
         for directions in ([Direction.FORWARD], list(Direction)):

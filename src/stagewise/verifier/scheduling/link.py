@@ -6,11 +6,12 @@ import logging
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, count, takewhile
 from typing import Any
 
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.worker import Ready, WeightsDelta
+from stagewise.relay.store import RelayError
 from stagewise.transport.connection import TICK_SECONDS, Connection, Reply
 from stagewise.verifier.scheduling.timing import (
     DEADLINE_RATIO,
@@ -38,6 +39,10 @@ class Queue(enum.IntEnum):
     """Also has the probes and link samples, which must not delay an audit that is already drawn."""
 
 
+Route = Callable[["WorkerLink", Message, int], asyncio.Future[Any] | None]
+"""Sends a request through a relay, given the limit of its reply's size, or returns None."""
+
+
 @dataclass(eq=False, slots=True)
 class Request:
     """A request that the worker has not answered yet."""
@@ -49,6 +54,9 @@ class Request:
     replica_hash: str | None
     has_deadline: bool
     result: asyncio.Future[Any]
+    route: Route | None = None
+    is_relayed: bool = False
+    finished_call: asyncio.Future[Any] | None = None
     send_time: float = 0.0
     is_abandoned: bool = False
     report_pause: Callable[[float], bool] | None = None
@@ -88,6 +96,8 @@ class WorkerLink:
         self.known_strike_count = 0
         """The value of `Origin.strike_count` for the next request."""
         self.on_task_error = lambda: None
+        self.request_numbers = count()
+        """For `ExpectRequest`."""
         self.pending: deque[Request] = deque()
         """The requests that were sent, oldest first."""
         self.waited_seconds = 0.0
@@ -148,10 +158,13 @@ class WorkerLink:
         queue: Queue | None = None,
         replica_hash: str | None = None,
         has_deadline: bool = False,
+        route: Route | None = None,
     ) -> asyncio.Future[Reply | None]:
         """The request follows the delta that creates `replica_hash`. Cancelling withdraws it."""
         result = asyncio.get_running_loop().create_future()
-        request = Request(message, reply_type, cost, queue, replica_hash, has_deadline, result)
+        request = Request(
+            message, reply_type, cost, queue, replica_hash, has_deadline, result, route
+        )
         if isinstance(message, WeightsDelta):
             self._blocked.setdefault(message.replica_hash, [])
         if replica_hash in self._blocked:
@@ -203,8 +216,10 @@ class WorkerLink:
         request.send_time = asyncio.get_running_loop().time()
         self.pending.append(request)
         max_reply_bytes = MAX_REPLY_SIZE_RATIO * request.cost.reply_size + REPLY_OVERHEAD_BYTES
-        call = self.connection.call(request.message, request.reply_type, max_reply_bytes)
-        call.add_done_callback(lambda call: self._finish_request(request, call))
+        call = request.route(self, request.message, max_reply_bytes) if request.route else None
+        request.is_relayed = call is not None
+        call = call or self.connection.call(request.message, request.reply_type, max_reply_bytes)
+        call.add_done_callback(lambda call: self._order_reply(request, call))
         if isinstance(request.message, WeightsDelta):
             for blocked in self._blocked.pop(request.message.replica_hash, ()):
                 self._enqueue_request(blocked)
@@ -214,10 +229,18 @@ class WorkerLink:
         self._head_start_byte_count = self.connection.received_byte_count
         self.waited_seconds = 0.0
 
-    def _finish_request(self, request: Request, call: asyncio.Future[Any]) -> None:
-        if request is not self.pending[0]:
-            # Each reply restarts the deadline, which would then never expire for the oldest.
+    def _order_reply(self, request: Request, call: asyncio.Future[Any]) -> None:
+        """Only a reply on another connection may overtake an earlier one."""
+        earlier = takewhile(lambda item: item is not request, self.pending)
+        if not (
+            request.is_relayed or all(item.is_relayed or item.finished_call for item in earlier)
+        ):
             self.connection.close("a reply is out of order")
+        request.finished_call = call
+        while self.pending and (finished := self.pending[0].finished_call) is not None:
+            self._finish_request(self.pending[0], finished)
+
+    def _finish_request(self, request: Request, call: asyncio.Future[Any]) -> None:
         now, timing = asyncio.get_running_loop().time(), self.timing
         service_seconds = now - self._head_start_time
         delay_seconds = service_seconds - timing.compute_allowed_seconds(request.cost)
@@ -225,17 +248,18 @@ class WorkerLink:
             timing.delay_seconds += delay_seconds
         self.pending.remove(request)
         self._restart_timers()
-        if (error := call.exception()) is None:
+        error = RelayError("the node is stopping") if call.cancelled() else call.exception()
+        if error is None:
             payload_size = call.result().get_payload_size()
             if not (request.report_pause and request.report_pause(delay_seconds)):
                 timing.record_reply(
                     request.cost, service_seconds, now - request.send_time, payload_size
                 )
-        elif isinstance(error, RequestError):
+        elif type(error) is RequestError:
             logger.info("worker %d failed a task: %.200r", self.worker_id, error.detail)
             if error.code in ("old_weights", "hash_mismatch"):
                 self.replica_hashes = []
-        if error is not None and request.is_awaited:
+        if error is not None and request.is_awaited and not isinstance(error, RelayError):
             self.on_task_error()
         request.resolve_result(call.result() if error is None else None)
         if request.queue is not None:

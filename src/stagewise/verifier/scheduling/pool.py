@@ -2,6 +2,7 @@
 
 import functools
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from stagewise.codecs.stage import StageCodecs
@@ -66,6 +67,8 @@ class WorkerPool:
         self.quorum = compute_quorum(0, 0, config.verification)
         """Of the next attempt."""
         self.flow_seconds = 0.0
+        self.confirm_blame: Callable[[Callable[[], object]], object] = lambda blame: blame()
+        """Calls its argument, unless a trusted node may have caused a worker's failure."""
         self._departed_timings: dict[int, LinkTiming] = {}
         self._attempts: list[ActiveWorkers] = []
 
@@ -166,4 +169,4 @@ class WorkerPool:
         link.timing.delay_seconds = 0.0
 
     def add_failure(self, worker_id: int) -> None:
-        self.detector.apply_event(worker_id, Outcome.FAILURE)
+        self.confirm_blame(lambda: self.detector.apply_event(worker_id, Outcome.FAILURE))

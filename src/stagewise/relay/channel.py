@@ -1,0 +1,78 @@
+"""A relay's end of its connection to one worker."""
+
+import asyncio
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.protocol.base import Done, Failure, Message, RequestError
+from stagewise.protocol.rate import RateEstimator
+from stagewise.protocol.relay import RelayedRequest, Results
+from stagewise.protocol.worker import (
+    Audit,
+    Backward,
+    BeginRequest,
+    Digests,
+    Forward,
+    TakeOver,
+    Tensors,
+)
+from stagewise.relay.results import decode_results, select_hand_off_host
+from stagewise.relay.store import PayloadStore, find_references
+from stagewise.transport.connection import Connection
+from stagewise.transport.host import Host
+
+_REPLY_TYPES: dict[type[Message], type[Tensors | Digests | Done]] = {
+    Forward: Tensors,
+    Backward: Tensors,
+    TakeOver: Done,
+    Audit: Digests,
+}
+
+
+class RateRecorder(RateEstimator):
+    """Collects the samples of a channel for the verifier, which sees all of the worker's."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._samples: list[tuple[int, float]] = []
+
+    def add_sample(self, byte_count: int, seconds: float) -> None:
+        self._samples = [*self._samples[-15:], (byte_count, seconds)]
+
+    def take_samples(self) -> list[tuple[int, float]]:
+        samples, self._samples = self._samples, []
+        return samples
+
+
+class Channel:
+    """Sends requests with references in order. A verifier also uses one, on its own connection."""
+
+    def __init__(self, host: Host, connection: Connection) -> None:
+        self.connection = connection
+        self._host = host
+        self._send_lock = asyncio.Lock()
+
+    async def call_worker(
+        self,
+        codecs: StageCodecs,
+        store: PayloadStore,
+        number: int,
+        request: RelayedRequest,
+        max_reply_bytes: int,
+    ) -> Results | Digests | Done | Failure:
+        """Raise `RelayError` if an operand is lost. Other failures are returned."""
+        store.start_fetches(find_references(request))
+        async with self._send_lock:
+            resolved: Message = await store.resolve_references(request)
+            self.connection.notify(BeginRequest(number))
+            call = self.connection.call(resolved, _REPLY_TYPES[type(request)], max_reply_bytes)
+        try:
+            reply = await call
+        except RequestError as error:
+            return Failure(error.code, error.detail)
+        except ConnectionError as error:
+            return Failure("disconnected", str(error))
+        if not isinstance(reply, Tensors):
+            return reply
+        assert isinstance(resolved, Forward | Backward)
+        host = select_hand_off_host(self._host, codecs)
+        return await host.run_blocking(decode_results, codecs, resolved, reply)

@@ -1,0 +1,220 @@
+"""One connection of a relay to the verifier that owns its stage."""
+
+import asyncio
+import functools
+import math
+from collections import deque
+from collections.abc import Awaitable
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import CompressionConfig, ModelConfig
+from stagewise.model.layout import create_layout
+from stagewise.protocol.base import Done, Failure, Message, RequestError
+from stagewise.protocol.framing import MAX_FRAME_BYTES
+from stagewise.protocol.payloads import PayloadReference
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.relay import (
+    BeginAttempt,
+    CallWorker,
+    CheckRelay,
+    EndAttempt,
+    ExpectWorker,
+    FetchPayload,
+    JoinRelay,
+    LoadInspector,
+    Observe,
+    PayloadContent,
+    Results,
+    StoredPayload,
+    StorePayload,
+    WorkerReply,
+)
+from stagewise.protocol.worker import Backward, CloseChannel, Forward, JoinChannel, PingChannel
+from stagewise.relay.attempt import RelayAttempt
+from stagewise.relay.channel import Channel, RateRecorder
+from stagewise.relay.peers import RelayPeers
+from stagewise.relay.store import RelayError
+from stagewise.transport.connection import MAX_UNSOLICITED_FRAME_BYTES, Connection, refuse_message
+from stagewise.transport.host import Host
+
+TIMER_SECONDS = 0.05
+MIN_PAUSE_SECONDS = 0.25
+"""A shorter pause of this process is within the grace period of every deadline."""
+CHECK_LEAD_SECONDS = 1.0
+"""A delay that ended this long before a `CheckRelay` arrived can still have caused it."""
+PING_TIMEOUT_SECONDS = 8.0
+"""A ping waits behind the channel's transfers in both directions."""
+MAX_CLOSE_TIME_COUNT = 4096
+
+
+class RelaySession:
+    """Serves the verifier, its workers and the other relays."""
+
+    def __init__(
+        self,
+        host: Host,
+        name: str,
+        identity: JoinRelay,
+        connection: Connection,
+        timeout_seconds: float,
+    ) -> None:
+        self._host = host
+        self._name = name
+        self._identity = identity
+        self._connection = connection
+        self._timeout_seconds = timeout_seconds
+        self._peers = RelayPeers(host, timeout_seconds)
+        self._attempts: dict[AttemptId, RelayAttempt] = {}
+        self._expected: dict[bytes, ExpectWorker] = {}
+        self._close_times = deque[float](maxlen=MAX_CLOSE_TIME_COUNT)
+        self._channels: dict[bytes, tuple[Channel, RateRecorder]] = {}
+        self._tick_time = asyncio.get_running_loop().time()
+        self._last_pause_time = -math.inf
+        connection.handler = self._handle_verifier
+
+    async def run(self) -> None:
+        """Return once the connection has closed."""
+        while not self._connection.is_closed:
+            await asyncio.sleep(TIMER_SECONDS)
+            self._detect_pause()
+
+    def close(self) -> None:
+        self._connection.close("the relay has left")
+        self._peers.close()
+        self._expected.clear()
+        while self._attempts:
+            self._attempts.popitem()[1].store.close()
+        for token in list(self._channels):
+            self._close_channel(token)
+
+    def get_content(self, request: FetchPayload) -> PayloadContent:
+        return self._get_attempt(request.attempt).get_content(request.reference)
+
+    def open_channel(self, connection: Connection, request: JoinChannel) -> None:
+        token = request.token
+        if token not in self._expected:
+            raise RequestError("unavailable", "the verifier has not announced this channel")
+        connection.handler, connection.max_frame_bytes = refuse_message, MAX_FRAME_BYTES
+        connection.max_pause_seconds = self._expected.pop(token).max_pause_seconds
+        connection.set_rate_estimator(recorder := RateRecorder())
+        if request.download_rate is not None:
+            connection.set_pacing_rate(request.download_rate)
+        connection.closed.add_done_callback(lambda _: self._report_close(token))
+        self._channels[token] = Channel(self._host, connection), recorder
+        self._connection.notify(request)
+
+    def _handle_verifier(self, message: Message) -> Message | Awaitable[Message | None] | None:
+        match message:
+            case CallWorker():
+                return self._call_worker(message)
+            case Observe():
+                return self._get_attempt(message.attempt).observe_results(message)
+            case FetchPayload():
+                return self.get_content(message)
+            case StorePayload():
+                return self._store_payload(message)
+            case LoadInspector():
+                return self._get_attempt(message.attempt).load_inspector(message)
+            case CheckRelay():
+                return self._check_health()
+            case BeginAttempt():
+                self._begin_attempt(message)
+            case EndAttempt():
+                self._attempts.pop(message.attempt).store.close()
+            case ExpectWorker():
+                self._expected[message.token] = message
+            case CloseChannel():
+                self._close_channel(message.token)
+            case _:
+                refuse_message(message)
+        return None
+
+    def _begin_attempt(self, message: BeginAttempt) -> None:
+        codecs = _create_codecs(message.model, message.compression, self._identity.stage_index)
+        fetch_content = functools.partial(self._fetch_content, message.attempt)
+        self._attempts[message.attempt] = RelayAttempt(
+            self._host, self._name, self._identity, codecs, fetch_content
+        )
+
+    def _get_attempt(self, attempt: AttemptId) -> RelayAttempt:
+        if attempt not in self._attempts:
+            raise RelayError(f"the attempt is not open on {self._name}")
+        return self._attempts[attempt]
+
+    def _report_close(self, token: bytes) -> None:
+        if token in self._channels:
+            self._close_times.append(asyncio.get_running_loop().time())
+            self._connection.notify(CloseChannel(token))
+
+    def _close_channel(self, token: bytes) -> None:
+        self._expected.pop(token, None)
+        if token in self._channels:
+            self._channels.pop(token)[0].connection.abort("the channel has ended")
+
+    async def _call_worker(self, call: CallWorker) -> WorkerReply:
+        request, attempt = call.request, self._get_attempt(call.request.attempt)
+        if call.token not in self._channels:
+            return WorkerReply(Failure("disconnected", "the channel has closed"), [])
+        channel, recorder = self._channels[call.token]
+        reply = await channel.call_worker(
+            attempt.codecs, attempt.store, call.number, request, call.max_reply_bytes
+        )
+        if isinstance(reply, Results) and isinstance(request, Forward | Backward):
+            reply = attempt.store_results(request, reply)
+        return WorkerReply(reply, recorder.take_samples())
+
+    async def _store_payload(self, request: StorePayload) -> StoredPayload:
+        attempt = self._get_attempt(request.attempt)
+        return StoredPayload(await attempt.store_content(request.content))
+
+    async def _fetch_content(self, attempt: AttemptId, reference: PayloadReference) -> bytes:
+        """Only the verifiers decide that a payload is lost, because they can reach each other."""
+        request = FetchPayload(attempt, reference.stage_index, reference)
+        if (content := await self._peers.fetch_content(request)) is None:
+            return (await self._connection.call(request, PayloadContent)).content
+        return content
+
+    def _detect_pause(self) -> None:
+        previous_time, self._tick_time = self._tick_time, asyncio.get_running_loop().time()
+        if self._tick_time > previous_time + MIN_PAUSE_SECONDS:
+            self._last_pause_time = self._tick_time
+
+    async def _check_health(self) -> None:
+        self._detect_pause()
+        start_time = self._tick_time - CHECK_LEAD_SECONDS
+        stores = [item.store for item in self._attempts.values()]
+        fetches = [task for store in stores for task in store.fetches.values()]
+        closed_count = sum(time > start_time for time in self._close_times)
+        has_reached_workers = await self._ping_workers(closed_count)
+        if fetches:
+            await asyncio.wait(fetches)
+        is_delayed = max(self._last_pause_time, self._peers.last_delay_time) > start_time
+        if is_delayed or not has_reached_workers or any(item.has_failed for item in stores):
+            raise RelayError(f"{self._name} has delayed or lost requests")
+
+    async def _ping_workers(self, closed_count: int) -> bool:
+        """Return whether half answer, counting `closed_count` more. End a session without them."""
+        connections = [channel.connection for channel, _ in self._channels.values()]
+        pings = [
+            item.call(PingChannel(), Done, MAX_UNSOLICITED_FRAME_BYTES)
+            for item in connections
+            if not item.is_closed
+        ]
+        timeout_seconds = max(PING_TIMEOUT_SECONDS, self._timeout_seconds)
+        for _ in range(math.ceil(timeout_seconds / TIMER_SECONDS)):
+            answer_count = sum(ping.done() and not ping.exception() for ping in pings)
+            if 2 * answer_count >= len(pings) + closed_count:
+                return True
+            if all(ping.done() for ping in pings):
+                return False
+            await asyncio.sleep(TIMER_SECONDS)
+        if 2 * answer_count < len(pings):
+            self._connection.close("it cannot reach most of its workers")
+        return False
+
+
+@functools.lru_cache(maxsize=1)
+def _create_codecs(
+    model: ModelConfig, compression: CompressionConfig, stage_index: int
+) -> StageCodecs:
+    return StageCodecs(create_layout(model, stage_index), compression)

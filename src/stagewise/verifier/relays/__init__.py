@@ -1,0 +1,1 @@
+"""A verifier's side of its relays, which carry the hand-offs and the operands of audits."""

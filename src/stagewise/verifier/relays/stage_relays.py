@@ -1,0 +1,163 @@
+"""The relays of one stage over time: which of them an attempt uses, and what their loss excuses."""
+
+import asyncio
+import functools
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any
+
+from stagewise.config import RunConfig
+from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.relay import (
+    BeginAttempt,
+    CheckRelay,
+    EndAttempt,
+    FetchPayload,
+    PayloadContent,
+)
+from stagewise.protocol.worker import CloseChannel, JoinChannel
+from stagewise.relay.store import RelayError
+from stagewise.storage.blob_progress import cancel_tasks
+from stagewise.transport.connection import Connection, refuse_message
+from stagewise.transport.heartbeat import start_heartbeat
+from stagewise.transport.host import Host
+from stagewise.verifier.relays.assignment import assign_relays
+from stagewise.verifier.relays.handle import RelayHandle
+from stagewise.verifier.relays.payloads import AttemptPayloads
+from stagewise.verifier.relays.rates import SharedRateEstimator
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.pool import WorkerPool
+
+logger = logging.getLogger(__name__)
+
+MIN_CHANNEL_FRACTION = 2 / 3
+"""A hostile third of the workers is then under half of a relay's, and cannot make it look lost."""
+MIN_BACKOFF_ATTEMPTS, MAX_BACKOFF_ATTEMPTS = 4, 256
+"""A lost relay stays unused, twice as long each time, until it has lasted the longest backoff."""
+
+
+class StageRelays:
+    """An attempt keeps the relays with which it began, and ends if it loses one."""
+
+    def __init__(self, host: Host, config: RunConfig, pool: WorkerPool) -> None:
+        self._host = host
+        self._config = config
+        self._pool = pool
+        self._relays: dict[str, RelayHandle] = {}
+        self._attempts: dict[AttemptId, AttemptPayloads] = {}
+        self._assignments: dict[int, str] = {}
+        self._share_sizes = Counter[int]()
+        self._backoffs: dict[str, range] = {}
+        """By name, the attempt numbers of the relay's last backoff."""
+        self._tasks: dict[asyncio.Task[None], None] = {}
+        pool.confirm_blame = self._confirm_blame
+
+    def add_relay(self, connection: Connection, address: str) -> None:
+        relay = RelayHandle(self._host, connection, address)
+        if (previous := self._relays.get(relay.name)) is not None:
+            previous.connection.close("it has connected again")
+        self._relays[relay.name] = relay
+        connection.handler = functools.partial(self._handle_message, relay)
+        connection.closed.add_done_callback(lambda _: self._remove_relay(relay))
+        start_heartbeat(connection, self._config.cluster.failover_seconds)
+        for link in self._pool.links.values():
+            self._start_task(relay.maintain_channel(link))
+
+    def add_worker(self, link: WorkerLink) -> None:
+        link.connection.set_rate_estimator(SharedRateEstimator(link.pending))
+        for relay in self._relays.values():
+            self._start_task(relay.maintain_channel(link))
+
+    def list_usable_names(self) -> list[str]:
+        min_count = MIN_CHANNEL_FRACTION * len(self._pool.links)
+        return sorted(
+            name
+            for name, relay in self._relays.items()
+            if len(relay.tokens) > min_count
+            and not relay.connection.is_closed
+            and self._pool.detector.attempt_number not in self._backoffs.get(name, ())
+        )
+
+    def begin_attempt(self, payloads: AttemptPayloads) -> None:
+        self._attempts[payloads.attempt] = payloads
+        if not (names := self.list_usable_names()):
+            return
+        payloads.relays = {name: self._relays[name] for name in names}
+        begin = BeginAttempt(payloads.attempt, self._config.model, self._config.compression)
+        for relay in payloads.relays.values():
+            relay.connection.notify(begin)
+        sizes = {key: 1 + self._share_sizes[key] for key in self._pool.selection.links}
+        self._assignments = assign_relays(sizes, names, self._assignments)
+        payloads.assignments = {key: self._relays[name] for key, name in self._assignments.items()}
+
+    def end_attempt(self, attempt: AttemptId) -> None:
+        payloads = self._attempts.pop(attempt)
+        payloads.store.close()
+        self._share_sizes = payloads.share_sizes or self._share_sizes
+        for relay in payloads.relays.values():
+            relay.connection.notify(EndAttempt(attempt))
+
+    async def fetch_payload(self, request: FetchPayload) -> PayloadContent:
+        if (payloads := self._attempts.get(request.attempt)) is None:
+            raise RelayError("the attempt has ended")
+        return PayloadContent(await payloads.fetch_content(request.reference))
+
+    def disconnect_relays(self, reason: str) -> None:
+        for relay in self._relays.values():
+            relay.connection.close(reason)
+
+    def close(self) -> None:
+        self.disconnect_relays("this verifier no longer runs the stage")
+        cancel_tasks(list(self._tasks))
+
+    def _handle_message(self, relay: RelayHandle, message: Message) -> Awaitable[Message] | None:
+        if isinstance(message, FetchPayload):
+            return self.fetch_payload(message)
+        if isinstance(message, JoinChannel | CloseChannel):
+            relay.add_event(message)
+        else:
+            refuse_message(message)
+        return None
+
+    def _remove_relay(self, relay: RelayHandle) -> None:
+        logger.info(cause := f"{relay.name} is lost: {relay.connection.close_reason}")
+        if self._relays.get(relay.name) is relay:
+            del self._relays[relay.name]
+        users = [item for item in self._attempts.values() if relay in item.relays.values()]
+        for payloads in users:
+            payloads.record_loss(cause)
+        if users:
+            number, last = self._pool.detector.attempt_number, self._backoffs.get(relay.name)
+            count = MIN_BACKOFF_ATTEMPTS
+            if last is not None and number < last.stop + MAX_BACKOFF_ATTEMPTS:
+                count = min(2 * len(last), MAX_BACKOFF_ATTEMPTS)
+            self._backoffs[relay.name] = range(number, number + count)
+
+    def _confirm_blame(self, add_failure: Callable[[], object]) -> None:
+        """A worker looks late or faulty before the loss of a relay shows, so ask the relays."""
+        attempts = list(self._attempts.values())
+        if any(item.relays or item.store.fetches or item.error for item in attempts):
+            self._start_task(self._check_relays(attempts, add_failure))
+        else:
+            add_failure()
+
+    async def _check_relays(
+        self, attempts: list[AttemptPayloads], add_failure: Callable[[], object]
+    ) -> None:
+        relays = dict.fromkeys(relay for item in attempts for relay in item.relays.values())
+        checks = [relay.connection.call(CheckRelay(), Done) for relay in relays]
+        if fetches := [task for item in attempts for task in item.store.fetches.values()]:
+            await asyncio.wait(fetches)
+        try:
+            for check in checks:
+                await check
+        except (RequestError, ConnectionError):
+            return
+        if not any(item.error or item.store.has_failed for item in attempts):
+            add_failure()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._tasks[task := asyncio.create_task(coroutine)] = None
+        task.add_done_callback(self._tasks.pop)
