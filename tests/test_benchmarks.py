@@ -31,6 +31,7 @@ SMALL_CASES = {
     "detection/statistical_checks.py": f"usual --seeds 0 1 --steps 3 {SMALL_RUN}",
     "faults/device_faults.py": "--fault-count 1 --fault memory",
     "goodput/goodput.py": f"--steps 4 --warmup-steps 1 {SMALL_RUN}",
+    "goodput/roofline.py": "--set local.workers_per_stage=4",
     "goodput/step_cost.py": f"--steps 3 --warmup-steps 1 {SMALL_RUN}",
     "goodput/virtual/__main__.py": f"--steps 4 --warmup-steps 1 --trace {SMALL_RUN} {SMALL_MODEL}",
     "kernels/codec_speed.py": "--uploads int1",

@@ -10,7 +10,7 @@ from stagewise.testing.harness.matrix import run_forked_cases
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
-from stagewise.verifier.audits import draw
+from stagewise.verifier.audits import auditors
 from stagewise.verifier.audits.probes import Probes
 
 SMALL_RUN = (
@@ -54,10 +54,11 @@ def prefer_hostile_auditors(monkeypatch, harness):
     worker_ids = harness.totals.state.get_invitation_workers()
     hostile_ids = {worker_ids[item.name] for item in harness.get_worker_records() if item.attack}
 
-    def weigh_auditors(pool, links, cost):
-        return {link: 1.0 if link.worker_id in hostile_ids else 1e-9 for link in links}
+    def draw_links(links, cost, count, generator):
+        shuffled = generator.sample(links, len(links))
+        return sorted(shuffled, key=lambda link: link.worker_id not in hostile_ids)[:count]
 
-    monkeypatch.setattr(draw, "weigh_auditors", weigh_auditors)
+    monkeypatch.setattr(auditors, "draw_links", draw_links)
 
 
 def observe_probes(monkeypatch, on_probe):

@@ -55,22 +55,29 @@ def test_late_delta_matters_only_where_the_flow_arrives_first():
     assert compute_relative_share(model, links) < 0.5
 
 
-def test_slow_upload_matters_only_without_spare_time():
+def test_upload_beyond_the_budget_shrinks_a_share():
     links = create_links(uplink=1e5)
     model = create_model(links)
     assert model.compute_upload_delay(links[0]) < 0 < model.compute_upload_delay(links[15])
     assert compute_relative_share(model, links) < 0.03
-    model.spare_times.append(1.0)
-    assert compute_relative_share(model, links) > 0.1
 
 
-def test_spare_time_buys_bits_and_a_slow_peer_does_not():
+def test_small_share_buys_bits_and_a_slow_peer_does_not():
     links = create_links(uplink=1e4)
     model = create_model(links)
-    assert model.choose_gradient_codec(links[0], is_early=True) == "int1"
-    model.spare_times.append(1.0)
-    assert model.choose_gradient_codec(links[0], is_early=True) == "int2"
-    assert model.choose_gradient_codec(links[0], is_early=False) == "int1"
+    sizes = [
+        CODECS.get_gradient_codec(model.choose_gradient_codec(links[0], share_size)).payload_size
+        for share_size in (1, 16, 30)
+    ]
+    assert sizes[0] > sizes[1] == CODECS.get_gradient_codec("int1").payload_size > sizes[2]
+
+
+def test_device_limits_the_share_of_a_fast_link():
+    links = create_links(uplink=4e6)
+    model = create_model(links)
+    assert compute_relative_share(model, links) > 2
+    model._typical.pass_seconds = 0.02
+    assert compute_relative_share(model, links) == pytest.approx(1)
 
 
 def test_few_fibre_links_do_not_make_every_other_delta_late():
@@ -90,12 +97,12 @@ def test_all_stages_get_the_same_upload_time(uplink, codec):
     model = create_model(links)
     model.typical_uplink = 4e5
     model.set_upload_budget(links.values(), free_seconds=0.05)
-    assert model.choose_gradient_codec(links[0], is_early=False) == codec
+    assert model.choose_gradient_codec(links[0], share_size=16) == codec
 
 
 def test_overestimated_uplink_gets_at_most_three_bits():
     links = create_links(uplink=125e6)
-    assert create_model(links).choose_gradient_codec(links[15], is_early=False) == "int3"
+    assert create_model(links).choose_gradient_codec(links[15], share_size=16) == "int3"
 
 
 def test_slow_replies_shrink_a_share_unless_most_workers_are_as_slow():

@@ -1,6 +1,7 @@
 """The limits on the time that one slow or failing worker can cost."""
 
 import random
+from collections import Counter
 from unittest import mock
 
 import pytest
@@ -9,7 +10,7 @@ from stagewise.detection.worker_states import Outcome
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.verifier.attempt.shares import Shares
-from stagewise.verifier.audits.draw import weigh_auditors
+from stagewise.verifier.audits.draw import draw_links
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.timing import (
     Peak,
@@ -29,21 +30,36 @@ def test_one_long_flow_selects_no_slow_uplink():
     assert pool.selection.links.keys() == set(range(1, 10))
 
 
-def test_auditor_with_queued_replies_is_rarely_drawn():
+def count_draws(pool):
+    """Return, by worker ID, how many of 2,000 draws of one auditor select it."""
+    links, generator = list(pool.links.values()), random.Random(0)
+    draws = (draw_links(links, RequestCost(RequestKind.AUDIT), 1, generator) for _ in range(2000))
+    return Counter(link.worker_id for [link] in draws)
+
+
+def test_auditor_with_queued_replies_is_not_drawn():
     pool = OpenPool(worker_count=10)
-    cost = RequestCost(RequestKind.AUDIT, reply_size=100_000)
-    pool.links[0].pending.append(mock.Mock(cost=cost))
-    weights = weigh_auditors(pool, list(pool.links.values()), cost)
-    assert 0 < weights[pool.links[0]] < weights[pool.links[1]] / 30
+    pool.links[0].pending.append(mock.Mock(cost=RequestCost(RequestKind.AUDIT, reply_size=100_000)))
+    assert count_draws(pool).keys() == set(range(1, 10))
 
 
-def test_delayed_audits_lower_the_weight_across_a_reconnection_until_they_drain():
+def test_worker_with_a_large_share_is_not_drawn():
+    pool = OpenPool(worker_count=10)
+    pool.typical_overheads.pass_seconds, pool.links[0].share_size = 0.01, 40
+    assert count_draws(pool).keys() == set(range(1, 10))
+
+
+def test_hostile_third_cannot_set_the_pass_time():
+    pool = OpenPool(worker_count=9)
+    for hostile_seconds in (0.0, 1e9):
+        for worker_id, link in pool.links.items():
+            link.timing.declared_pass_seconds = hostile_seconds if worker_id < 3 else 0.03
+        pool.update_typical_overheads()
+        assert pool.typical_overheads.pass_seconds == 0.03
+
+
+def test_delayed_audits_exclude_a_worker_across_a_reconnection_until_they_drain():
     pool, cost = OpenPool(worker_count=10), RequestCost(RequestKind.AUDIT)
-
-    def compute_weight_ratio():
-        weights = weigh_auditors(pool, list(pool.links.values()), cost)
-        return weights[pool.links[0]] / weights[pool.links[1]]
-
     previous = pool.links[0]
     for link in pool.links.values():
         link.timing.peaks[cost.kind] = Peak(0.0, 1)
@@ -51,11 +67,10 @@ def test_delayed_audits_lower_the_weight_across_a_reconnection_until_they_drain(
     for _ in range(3):
         previous.timing.record_reply(cost, 0.1, 0.1, 0)
     pool.add_link(WorkerLink(0, previous.connection, previous.declared, pool.typical_overheads))
-    pool.selection.links.clear()
-    assert 0 < compute_weight_ratio() < 0.01
+    assert count_draws(pool)[0] == 0
     for _ in range(1000):
         pool.end_attempt(pool.begin_attempt())
-    assert compute_weight_ratio() == pytest.approx(1, rel=0.01)
+    assert count_draws(pool)[0] == pytest.approx(200, abs=40)
 
 
 def test_worker_can_fail_only_three_times_in_250_attempts():
@@ -70,12 +85,12 @@ def test_worker_can_fail_only_three_times_in_250_attempts():
 
 def test_idle_reserve_workers_get_a_bounded_share_of_the_audits():
     pool = OpenPool(worker_count=30)
-    cost, links = RequestCost(RequestKind.AUDIT, reply_size=100_000), list(pool.links.values())
-    pool.selection = pool.selection._replace(links={link.worker_id: link for link in links[7:]})
-    for link in links[15:]:
+    for link in list(pool.links.values())[7:]:
+        cost = RequestCost(RequestKind.AUDIT, reply_size=100_000 * link.worker_id)
         link.pending.append(mock.Mock(cost=cost))
-    weights = weigh_auditors(pool, links, cost)
-    assert 7 / 30 < sum(weights[link] for link in links[:7]) / sum(weights.values()) < 1 / 3
+    counts = count_draws(pool)
+    assert counts.keys() == set(range(22))
+    assert 7 / 30 < sum(counts[worker_id] for worker_id in range(7)) / counts.total() < 1 / 3
 
 
 def test_selection_does_not_rely_on_the_share_limit_of_one_worker_in_ten():

@@ -9,7 +9,7 @@ from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import DeltaPart, FetchUpload, Forward, Ready, WeightsDelta
 from stagewise.testing.simulator.loop import run_in_virtual_time
-from stagewise.verifier.scheduling.link import BULK_WINDOW, Queue, WorkerLink
+from stagewise.verifier.scheduling.link import MAX_PENDING_BULK_COUNT, Queue, WorkerLink
 from stagewise.verifier.scheduling.timing import (
     RequestCost,
     RequestKind,
@@ -18,6 +18,7 @@ from stagewise.verifier.scheduling.timing import (
 
 ATTEMPT = AttemptId(1, 0, 0)
 COST = RequestCost(RequestKind.TRANSFER)
+LONG_COST = RequestCost(RequestKind.TRANSFER, 10**12, 10**12)
 FETCHES = [FetchUpload(ATTEMPT, 0, offset, 1) for offset in range(5)]
 DELTA = [
     *(DeltaPart(offset, memoryview(b"x")) for offset in range(4)),
@@ -37,10 +38,10 @@ class RecordedLink(WorkerLink):
         self._replies.append(asyncio.get_running_loop().create_future())
         return self._replies[-1]
 
-    def send_bulk(self, messages, queue):
+    def send_bulk(self, messages, queue, cost=LONG_COST):
         has_deadline = queue is not Queue.WEIGHTS
         return [
-            self.send_request(message, Done, COST, queue, None, has_deadline)
+            self.send_request(message, Done, cost, queue, None, has_deadline)
             for message in messages
         ]
 
@@ -66,8 +67,8 @@ def test_hand_off_overtakes_bulk_requests_but_not_its_own_weights():
         await link.answer_requests()
         assert link.sent_messages == [*messages[:expected_index], task, *messages[expected_index:]]
 
-    asyncio.run(check_order(FETCHES, Queue.UPLOADS, "old", BULK_WINDOW))
-    asyncio.run(check_order(DELTA, Queue.WEIGHTS, "old", BULK_WINDOW))
+    asyncio.run(check_order(FETCHES, Queue.UPLOADS, "old", 1))
+    asyncio.run(check_order(DELTA, Queue.WEIGHTS, "old", 1))
     asyncio.run(check_order(DELTA, Queue.WEIGHTS, "new", len(DELTA)))
 
 
@@ -80,7 +81,7 @@ def test_older_attempt_overtakes_a_task_that_waits_for_its_weights():
         assert link.is_awaited
         older = link.send_forward("old")
         await link.answer_requests()
-        assert link.sent_messages == [*DELTA[:BULK_WINDOW], older, *DELTA[BULK_WINDOW:], waiting]
+        assert link.sent_messages == [*DELTA[:1], older, *DELTA[1:], waiting]
 
     asyncio.run(check_order())
 
@@ -120,7 +121,7 @@ def test_late_worker_loses_its_queued_tasks_and_still_gets_its_delta():
         link.abandon_requests()
         assert [future.result() for future in fetches] == [None] * len(FETCHES)
         await link.answer_requests()
-        assert link.sent_messages == [*FETCHES[:BULK_WINDOW], *DELTA]
+        assert link.sent_messages == [*FETCHES[:1], *DELTA]
         assert await parts[-1] == Done() and not link.is_overdue
 
     asyncio.run(abandon_link())
@@ -182,10 +183,42 @@ def test_probe_follows_the_queued_audits_and_then_leaves_at_once():
         link.send_bulk(FETCHES[:2], Queue.AUDITS)
         for message in FETCHES[2:]:
             link.send_request(message, Done, COST, Queue.AUDITS)
-        assert link.is_awaited and link.sent_messages == FETCHES[:2]
+        assert link.is_awaited and link.sent_messages == FETCHES[:1]
         await link.answer_oldest_request()
         assert link.is_awaited and link.sent_messages == FETCHES
         await link.answer_oldest_request()
         assert not link.is_awaited
 
     asyncio.run(check_requests())
+
+
+async def count_sent_requests(link, times):
+    counts, start_time = [], asyncio.get_running_loop().time()
+    for time in times:
+        await asyncio.sleep(start_time + time - asyncio.get_running_loop().time())
+        counts.append(len(link.sent_messages))
+    return counts
+
+
+def test_upload_is_fetched_at_the_rate_that_hand_offs_leave_and_within_a_window():
+    async def check_requests():
+        link = RecordedLink()
+        link.connection.receive_bytes_per_second = 1000
+        link.send_bulk(FETCHES * 4, Queue.UPLOADS, RequestCost(RequestKind.TRANSFER, 0, 1000))
+        assert await count_sent_requests(link, [0.5, 1.5]) == [1, 2]
+        link.send_request(Done(), Done, RequestCost(RequestKind.FORWARD, 0, 2000))
+        expected = [3, 4, MAX_PENDING_BULK_COUNT + 1]
+        assert await count_sent_requests(link, [2.4, 2.6, 100]) == expected
+
+    run_in_virtual_time(check_requests())
+
+
+def test_audits_follow_the_device_while_the_uplink_is_busy():
+    async def check_requests():
+        link = RecordedLink()
+        link.timing._typical.pass_seconds = 1 / 3
+        link.send_request(Done(), Done, RequestCost(RequestKind.TRANSFER, reply_size=10**12))
+        link.send_bulk(FETCHES, Queue.AUDITS, RequestCost(RequestKind.AUDIT))
+        assert await count_sent_requests(link, [0.5, 1.5, 2.5]) == [2, 3, 4]
+
+    run_in_virtual_time(check_requests())

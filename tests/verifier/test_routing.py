@@ -45,7 +45,7 @@ def test_removed_worker_is_never_drawn():
 
 def test_codec_is_the_most_precise_that_fits():
     sizes = {"int1": 100, "int2": 200, "int4": 400}
-    chosen = [choose_gradient_codec(sizes, uplink, 1.0) for uplink in (10, 250, 9999)]
+    chosen = [choose_gradient_codec(sizes, max_size) for max_size in (10, 250, 9999)]
     assert chosen == ["int1", "int2", "int4"]
 
 

@@ -67,7 +67,7 @@ class SyntheticEngine:
             case messages.Forward(microbatches=keys):
                 return len(keys), self._create_results(request)
             case messages.Backward(microbatches=keys):
-                return costs.BACKWARD_PASS_COUNT * len(keys), self._create_results(request)
+                return messages.BACKWARD_PASS_COUNT * len(keys), self._create_results(request)
             case messages.Audit():
                 return self._run_audit(request)
             case messages.FetchUpload():
@@ -77,14 +77,14 @@ class SyntheticEngine:
                 size = self.codecs.get_gradient_codec(upload_format.codec).payload_size
                 self._upload_sizes[upload_format.seed] = size
                 part = memoryview(bytes(min(size, request.max_size)))
-                return costs.ENCODING_PASS_COUNT, messages.WeightGradient(part, hash_zeros(size))
+                return messages.ENCODING_PASS_COUNT, messages.WeightGradient(part, hash_zeros(size))
             case messages.TakeOver(microbatches=keys, operands=operands):
                 backward_count = len(operands.output_gradients or ())
-                return len(keys) + costs.BACKWARD_PASS_COUNT * backward_count, Done()
+                return len(keys) + messages.BACKWARD_PASS_COUNT * backward_count, Done()
             case messages.AddGradient(microbatches=keys):
                 return costs.WEIGHT_GRADIENT_PASS_COUNT * len(keys), Done()
             case messages.WeightsDelta():
-                return costs.ENCODING_PASS_COUNT + costs.PREPARATION_PASS_COUNT, Done()
+                return messages.ENCODING_PASS_COUNT + costs.PREPARATION_PASS_COUNT, Done()
             case messages.MeasureLink():
                 return 0, messages.LinkSample(bytes(request.size))
         return 0, Done()
@@ -105,7 +105,7 @@ class SyntheticEngine:
         pass_count = len(sizes) + count * (request.summed_count is not None)
         if request.upload_format is not None:
             sizes.append(codecs.get_gradient_codec(request.upload_format.codec).payload_size)
-            pass_count += costs.ENCODING_PASS_COUNT
+            pass_count += messages.ENCODING_PASS_COUNT
         return pass_count, messages.Digests(b"".join(map(hash_zeros, sizes)))
 
 

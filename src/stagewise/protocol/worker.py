@@ -36,6 +36,10 @@ MAX_SHARE_SIZE = 2**31 - 1
 ShareSize = Annotated[int, msgspec.Meta(gt=0, le=MAX_SHARE_SIZE)]
 DIGEST_SIZE = 32
 TRAINING_ACTIVITY = "training"
+BACKWARD_PASS_COUNT = 3
+"""The time of a backward pass with its weight gradient, in forward passes."""
+ENCODING_PASS_COUNT = 5
+"""That to encode an upload, to apply a delta, or to wait for the hash of a replica."""
 DUPLICATE_KEY_REASON = "the same worker key connected again"
 
 Operand = TypeVar("Operand", bound=Payload, default=bytes)
@@ -132,6 +136,12 @@ class ShareLimit(Message, frozen=True):
     """A notification that replaces `Ready.max_share_size`."""
 
     max_share_size: ShareSize
+
+
+class DeviceSpeed(Message, frozen=True):
+    """A notification of the recent time for a forward pass of one microbatch."""
+
+    pass_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
 
 class Drain(Message, frozen=True):
@@ -426,6 +436,7 @@ WORKER_MESSAGES = (
     Join,
     Ready,
     ShareLimit,
+    DeviceSpeed,
     Drain,
     LinkSample,
     Tensors,

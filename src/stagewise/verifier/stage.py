@@ -89,7 +89,7 @@ class Stage:
         await self.workers.probes.wait_for_late_probes(self._compute_audit_timeout())
         attempt = self._get_open_attempt(request.attempt)
         async with attempt.tasks.payloads.cancel_on_loss():
-            return await attempt.run_round(request.admitted)
+            return await attempt.reduction.run_round(request.admitted)
 
     async def finish_audits(self, request: FinishAudits) -> AuditReport:
         if (attempt := self._attempts.get(request.attempt)) is None:

@@ -36,7 +36,7 @@ from stagewise.transport.host import Host
 from stagewise.verifier.relays.payloads import AttemptPayloads
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
-from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.verifier.scheduling.timing import MIN_SLICE_SECONDS, RequestCost, RequestKind
 from stagewise.verifier.work_items import (
     NOT_FINITE_FLAG,
     Result,
@@ -110,13 +110,17 @@ class StageTasks:
         count = int(MAX_TASK_TRANSFER_SECONDS * link.timing.uplink / self.codecs.hand_off_size)
         return max(1, min(MAX_TASK_SIZE, count))
 
+    def estimate_audit_cost(self, microbatch_count: int) -> RequestCost:
+        operand_count = 2 - self.codecs.layout.is_first - self.codecs.layout.is_last
+        size = microbatch_count * operand_count * self.codecs.hand_off_size
+        return RequestCost(RequestKind.AUDIT, size, 0, microbatch_count)
+
     def count_bulk_microbatches(self, link: WorkerLink) -> int:
         """Return how many microbatches one `Audit` or `AddGradient` on `link` has."""
-        slice_size = link.timing.compute_slice_size(link.timing.downlink)
+        seconds = max(link.timing.predict_load(self.estimate_audit_cost(1)))
         token_limit = MAX_BULK_TOKEN_COUNT // self.codecs.layout.model.sequence_length
-        return max(
-            1, min(slice_size // (2 * self.codecs.hand_off_size), token_limit, MAX_TASK_SIZE)
-        )
+        time_limit = MIN_SLICE_SECONDS / seconds if seconds else MAX_TASK_SIZE
+        return max(1, int(min(time_limit, token_limit, MAX_TASK_SIZE)))
 
     def split_into_batches(self, work_items: Sequence[WorkItem]) -> list[list[WorkItem]]:
         """Split `work_items` into the batches of `request_forward` and `request_backward`."""

@@ -13,6 +13,7 @@ from stagewise.protocol.trusted import WorkerReport
 from stagewise.protocol.worker import (
     MAX_TASK_SIZE,
     TRAINING_ACTIVITY,
+    DeviceSpeed,
     Drain,
     Progress,
     Ready,
@@ -103,6 +104,8 @@ class StageWorkers:
                 link.is_draining = True
             elif isinstance(message, ShareLimit):
                 link.max_share_size = message.max_share_size
+            elif isinstance(message, DeviceSpeed):
+                link.timing.declared_pass_seconds = message.pass_seconds
             else:
                 connection.close(f"a worker may not send {type(message).__name__} after Ready")
                 raise RequestError("unexpected_message", type(message).__name__)

@@ -7,6 +7,8 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.model.executor import StageExecutor
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.worker import (
+    BACKWARD_PASS_COUNT,
+    ENCODING_PASS_COUNT,
     AddGradient,
     Backward,
     FetchUpload,
@@ -17,12 +19,7 @@ from stagewise.protocol.worker import (
     WeightGradient,
     compute_digest,
 )
-from stagewise.worker.costs import (
-    BACKWARD_PASS_COUNT,
-    ENCODING_PASS_COUNT,
-    WEIGHT_GRADIENT_PASS_COUNT,
-    PassCounter,
-)
+from stagewise.worker.costs import WEIGHT_GRADIENT_PASS_COUNT, PassCounter
 from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.repetition import Repetition
 from stagewise.worker.results import compute_input_gradients, compute_outputs, compute_upload

@@ -8,10 +8,8 @@ import dataclasses
 
 from stagewise.model.layout import StageLayout
 
-BACKWARD_PASS_COUNT, WEIGHT_GRADIENT_PASS_COUNT = 3, 3
+WEIGHT_GRADIENT_PASS_COUNT = 3
 """The weight gradient is part of the backward pass. It is repeated after a drop."""
-ENCODING_PASS_COUNT = 5
-"""To encode an upload, to apply a delta, or to wait for the hash of a replica."""
 PREPARATION_PASS_COUNT = 1
 SELF_TEST_PASS_COUNT = 0.1
 

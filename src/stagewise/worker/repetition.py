@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.model.executor import StageExecutor
-from stagewise.protocol.worker import Operands, UploadFormat, compute_digest
-from stagewise.worker.costs import ENCODING_PASS_COUNT, PassCounter
+from stagewise.protocol.worker import ENCODING_PASS_COUNT, Operands, UploadFormat, compute_digest
+from stagewise.worker.costs import PassCounter
 from stagewise.worker.results import compute_input_gradients, compute_outputs, compute_upload
 
 MAX_BATCH_TOKEN_COUNT = 512

@@ -26,8 +26,14 @@ from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.devices import copy_to_host, run_on_side_stream
 from stagewise.numerics.parallel import get_thread_count
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.worker import DeltaPart, Ready, WeightsChunk, WeightsDelta
-from stagewise.worker.costs import ENCODING_PASS_COUNT, PREPARATION_PASS_COUNT, PassCounter
+from stagewise.protocol.worker import (
+    ENCODING_PASS_COUNT,
+    DeltaPart,
+    Ready,
+    WeightsChunk,
+    WeightsDelta,
+)
+from stagewise.worker.costs import PREPARATION_PASS_COUNT, PassCounter
 from stagewise.worker.memory import estimate_prepared_bytes
 
 MIN_LARGE_REPLICA_BYTES = 1 << 27

@@ -19,6 +19,7 @@ from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.worker.channels import RelayChannels
 from stagewise.worker.costs import count_pass_flops
+from stagewise.worker.device_speed import DeviceSpeedReporter
 from stagewise.worker.engine import Engine, can_batch
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
@@ -57,6 +58,7 @@ class Session:
         self._progress = progress
         self._compute_rate = compute_rate
         self._device_free_time = 0.0
+        self._speed = DeviceSpeedReporter(connection)
         self._queue: deque[tuple[Message, asyncio.Future[Message]]] = deque()
         self._has_requests = asyncio.Event()
         self._declared_share_size = engine.max_share_size
@@ -167,13 +169,15 @@ class Session:
 
     async def _execute_batch(self, batch: list[Message]) -> Sequence[Message]:
         counter = self._engine.counter
-        initial_count = counter.pass_count
+        initial_count, start_time = counter.pass_count, asyncio.get_running_loop().time()
         try:
             return await self._host.run_blocking(self._engine.execute_batch, batch)
         finally:
             self._progress.task_count += hasattr(batch[0], "attempt")
+            pass_count = counter.pass_count - initial_count
             if self._compute_rate < math.inf:
-                await self._emulate_device(counter.pass_count - initial_count)
+                await self._emulate_device(pass_count)
+            self._speed.record_passes(pass_count, start_time, asyncio.get_running_loop().time())
             if self._engine.max_share_size != self._declared_share_size:
                 self._declared_share_size = self._engine.max_share_size
                 self._connection.notify(ShareLimit(self._declared_share_size))

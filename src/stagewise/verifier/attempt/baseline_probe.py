@@ -63,7 +63,7 @@ async def _repeat_and_verify(
         if not (await request(share) and inspection.select_finite_results(key, share)):
             return None
         await inspection.inspect_results(key, share)
-    codec = tasks.pool.capacity.choose_gradient_codec(link.timing, is_early=False)
+    codec = tasks.pool.capacity.choose_gradient_codec(link.timing, len(share))
     upload = await tasks.request_upload(share, codec)
     if upload is None or upload.flag or not await tasks.fetch_upload(link, upload):
         return None

@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Container
 
-from stagewise.protocol.trusted import Direction, FlowReport, Plan, ReduceReport
+from stagewise.protocol.trusted import Direction, FlowReport, Plan
 from stagewise.verifier.attempt.baseline_probe import widen_outdated_baselines
 from stagewise.verifier.attempt.early_uploads import MIN_EARLY_UPLOAD_FRACTION
 from stagewise.verifier.attempt.flow import Flow, Inbox, Sender
@@ -32,28 +32,20 @@ class OpenAttempt:
         self.flow = Flow(plan, self.shares, self.inspection, self.reduction, inbox, send)
         tasks.pool.upload_budget.add_attempt(plan.attempt)
         self._has_updated_baselines = False
-        self._flow_end_time = 0.0
 
     async def run_flow(self) -> FlowReport:
         """Run and seal both passes. Then start the uploads and the audits."""
         loop, pool = asyncio.get_running_loop(), self.tasks.pool
         start_time = loop.time()
         report = await self.flow.run()
-        self._flow_end_time = loop.time()
-        pool.flow_seconds = self._flow_end_time - start_time
-        pool.capacity.compression_ratio = self.tasks.get_compression_ratio()
+        pool.flow_seconds = loop.time() - start_time
+        pool.typical_overheads.compression_ratio = self.tasks.get_compression_ratio()
         if self.flow.first_arrival_time is not None:
             pool.capacity.lead_times.append(self.flow.first_arrival_time - start_time)
         passed = [self.shares.work_items[index] for index in report.hops]
         min_count = MIN_EARLY_UPLOAD_FRACTION * len(self._plan.sample_ids)
         self.reduction.begin_collection(passed, self.flow.held_out, len(passed) >= min_count)
         return report
-
-    async def run_round(self, admitted: list[int]) -> ReduceReport:
-        if not self.reduction.admitted:
-            spare_seconds = asyncio.get_running_loop().time() - self._flow_end_time
-            self.tasks.pool.capacity.spare_times.append(spare_seconds)
-        return await self.reduction.run_round(admitted)
 
     def release_uploads(self) -> None:
         """Call it once no further round can follow."""

@@ -75,7 +75,7 @@ class Reduction:
     async def run_round(self, admitted: list[int]) -> ReduceReport:
         uploads = self.uploads
         self.admitted = [self._shares.work_items[index] for index in admitted]
-        self.gradient_sum, uploads.is_early = None, False
+        self.gradient_sum = None
         self.audit_unused_work(set(self.admitted))
         uploads.cover_work(self.admitted)
         asked_ids: set[int] = set()

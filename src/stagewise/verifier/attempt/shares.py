@@ -38,6 +38,9 @@ class Shares:
         tested_ids = {key for key in links if detector.get_state(key) in tested_states}
         required_ids = tested_ids | active.selection.starved_ids
         self._router = Router(capacities, tasks.host.random, required_ids)
+        microbatch_count = self.pool.config.training.microbatch_count
+        for worker_id, link in self.pool.links.items():
+            link.share_size = self._router.predict_share_size(worker_id, microbatch_count)
 
     def has_room(self, microbatch_count: int = 1) -> bool:
         """Return False if workers are active, but the limit of each excludes this many more."""

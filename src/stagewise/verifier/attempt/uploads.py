@@ -40,8 +40,6 @@ class Uploads:
         self._shares = shares
         self._auditors = auditors
         self._inspection = inspection
-        self.is_early = True
-        """False once the Reduce phase has begun, so that no spare time is left."""
         self.rejected: set[WorkItem] = set()
         """No upload can cover these."""
         self._entries: list[_Entry] = []
@@ -109,7 +107,7 @@ class Uploads:
     async def _request_claim(self, entry: _Entry) -> None:
         share, shares = entry.share, self._shares
         link = share[0].link
-        codec = shares.pool.capacity.choose_gradient_codec(link.timing, self.is_early)
+        codec = shares.pool.capacity.choose_gradient_codec(link.timing, len(share))
         if link in shares.active and (upload := await shares.tasks.request_upload(share, codec)):
             entry.check = ShareCheck(self._auditors, self._inspection, link, upload)
 

@@ -12,7 +12,6 @@ from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.verifier.audits.draw import draw_links
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.selection import LAST_RESORT_DURATION_RATIO
-from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import Claim, Result
 
@@ -106,9 +105,8 @@ class Auditors:
         """Draw up to `count` further workers. Slow ones and violators are the last resort."""
         for tier in self._list_tiers(is_last_resort):
             if links := [link for link in tier if link.worker_id not in asked_ids]:
-                size = 2 * microbatch_count * self.tasks.codecs.hand_off_size
-                cost = RequestCost(RequestKind.AUDIT, size, 0, microbatch_count)
-                return draw_links(self._pool, links, cost, count, self.tasks.host.random)
+                cost = self.tasks.estimate_audit_cost(microbatch_count)
+                return draw_links(links, cost, count, self.tasks.host.random)
         return []
 
     def find_link(self, worker_id: int) -> WorkerLink | None:

@@ -1,64 +1,40 @@
-"""Draws auditors in secret. Workers that would answer late are rarely drawn."""
+"""Draws auditors in secret: uniformly from the workers that would answer first.
 
+Workers control their speed, so the draw excludes no more of them than `MAX_WEIGHT_RATIO` allows.
+See journal/paced-requests.md.
+"""
+
+import math
 import random
-import statistics
 from collections.abc import Sequence
 
 from stagewise.detection.auditor_count import MAX_WEIGHT_RATIO
 from stagewise.verifier.scheduling.link import WorkerLink
-from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.pacing import sum_loads
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 
-RESERVE_WEIGHT = 4
-"""Workers without admitted work are drawn more often, but not always: they may be the colluders."""
 MIN_AUDIT_SECONDS = 0.01
 """Shorter audits count as equal."""
-SLOWNESS_EXPONENT = 6
-"""The slowest audit ends the attempt. See journal/attacks-on-goodput.md."""
 
 
 def draw_links(
-    pool: WorkerPool,
-    links: Sequence[WorkerLink],
-    cost: RequestCost,
-    count: int,
-    generator: random.Random,
+    links: Sequence[WorkerLink], cost: RequestCost, count: int, generator: random.Random
 ) -> list[WorkerLink]:
     """Return up to `count` of `links`, for an audit of `cost`."""
     if len(links) <= count:
         return list(links)
-    weights = weigh_auditors(pool, links, cost)
-    return sorted(links, key=lambda link: generator.expovariate(weights[link]))[:count]
-
-
-def weigh_auditors(
-    pool: WorkerPool, links: Sequence[WorkerLink], cost: RequestCost
-) -> dict[WorkerLink, float]:
-    """Half of the workers, and a quorum, get the full weight."""
-    seconds = {link: _predict_audit_seconds(link, cost) for link in links}
-    ascending = sorted(seconds.values())
-    reference = max([statistics.median(ascending), *ascending[: pool.quorum.size - 1]])
-    weights = {
-        link: min(1, reference / seconds[link]) ** SLOWNESS_EXPONENT
-        * (1 if link.worker_id in pool.selection.links else RESERVE_WEIGHT)
-        for link in links
-    }
-    max_weight = compute_max_weight(list(weights.values()))
-    return {link: min(weight, max_weight) for link, weight in weights.items()}
+    ranked = generator.sample(links, len(links))
+    ranked.sort(key=lambda link: _predict_audit_seconds(link, cost))
+    return generator.sample(ranked[: max(count, math.ceil(len(links) / MAX_WEIGHT_RATIO))], count)
 
 
 def _predict_audit_seconds(link: WorkerLink, cost: RequestCost) -> float:
-    speed = link.timing.speed
-    slowness = speed.sum_slowness((RequestKind.AUDIT, RequestKind.UPLOAD_AUDIT))
-    own_seconds = speed.compute_transfer_seconds(cost) + cost.microbatch_count * slowness
-    return MIN_AUDIT_SECONDS + own_seconds + link.compute_backlog_seconds()
-
-
-def compute_max_weight(weights: list[float]) -> float:
-    """Return the limit that is `MAX_WEIGHT_RATIO` times the mean of the limited `weights`."""
-    descending = sorted(weights, reverse=True)
-    for limited_count, weight in enumerate(descending):
-        limit = sum(descending[limited_count:]) / (len(weights) / MAX_WEIGHT_RATIO - limited_count)
-        if weight <= limit:
-            return limit
-    return 0.0
+    """The worker's share of the next attempt overtakes the audit, and costs about as much."""
+    count = cost.microbatch_count + link.share_size
+    size = cost.request_size * count // max(1, cost.microbatch_count)
+    costs = (
+        RequestCost(RequestKind.AUDIT, size, 0, count),
+        RequestCost(RequestKind.UPLOAD_AUDIT),
+    )
+    load = sum_loads([link.compute_backlog(), *map(link.timing.predict_load, costs)])
+    return max(MIN_AUDIT_SECONDS, link.timing.round_trip_seconds + max(load))

@@ -1,7 +1,7 @@
 """Turns the measurements of a stage's links into each worker's share and upload codec.
 
 All inputs come from before the attempt, so no hand-off can influence its own route. The gain of
-each term is in journal/scheduler.md.
+each term is in journal/scheduler.md and journal/paced-requests.md.
 """
 
 import math
@@ -11,6 +11,7 @@ from collections.abc import Collection, Mapping
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
+from stagewise.protocol.worker import BACKWARD_PASS_COUNT
 from stagewise.verifier.scheduling.routing import (
     SELECTION_SLACK,
     choose_gradient_codec,
@@ -18,7 +19,7 @@ from stagewise.verifier.scheduling.routing import (
     compute_delay_factor,
     limit_capacities,
 )
-from stagewise.verifier.scheduling.timing import LinkTiming
+from stagewise.verifier.scheduling.timing import LinkTiming, TypicalOverheads
 
 TIME_SAMPLE_COUNT = 4
 # Smaller uploads shorten the step, but their noise raises the loss: journal/overlapped-steps.md.
@@ -29,9 +30,6 @@ MAX_UPLINK_RATIO = 3
 OVERHEAD_TOLERANCE = 3.0
 # Shorter transfers count as equal: the worker's computation takes as long.
 MIN_BUSY_SECONDS = 0.003
-# An upload may end one budget after the start of Reduce. At a stage with spare time it gets only
-# this fraction, so that the checks of all stages do not coincide.
-LATER_STAGE_BUDGET_RATIO = 0.75
 
 
 class CapacityModel:
@@ -42,7 +40,9 @@ class CapacityModel:
         config: RunConfig,
         codecs: StageCodecs,
         upload_sizes: Mapping[str, int],
+        typical: TypicalOverheads,
     ) -> None:
+        self._typical = typical
         self._microbatch_count = config.training.microbatch_count
         self._codecs = codecs
         self._upload_sizes = upload_sizes
@@ -53,40 +53,41 @@ class CapacityModel:
         budget_size = upload_sizes.get(BUDGET_CODEC, self._min_upload_size)
         self._budget_size = budget_size * sum(layer_sizes) / layout.parameter_count
         self.upload_budget_seconds = 0.0
+        """For a worker with the typical uplink and the mean share."""
+        self._result_seconds = 0.0
+        """The time that the results of that worker take."""
         self._max_uplink = math.inf
         self.depth = 1
         """The number of open attempts, with the next one."""
         self.typical_uplink: float | None = None
         """See `Plan`."""
-        self.compression_ratio = 1.0
-        """The size of the last flow's results, relative to their uncompressed size."""
         self.lead_times: deque[float] = deque(maxlen=TIME_SAMPLE_COUNT)
         """Recent times from sending the weight deltas to the first hand-off of the next step."""
-        self.spare_times: deque[float] = deque(maxlen=TIME_SAMPLE_COUNT)
-        """Recent times from the end of this stage's flow to the start of Reduce."""
 
     def set_upload_budget(self, selected: Collection[LinkTiming], free_seconds: float) -> None:
-        """Allow the time of an upload in `BUDGET_CODEC` on the typical uplink of the whole run.
+        """Keep every uplink of the run busy for the same time in each step.
 
-        A slow stage then sends fewer bits instead of setting the pace, and a fast one sends more.
+        The typical one sends the mean share and an upload in `BUDGET_CODEC`. A slow stage thus
+        sends fewer bits instead of setting the pace, and a fast one sends more.
         """
         median = statistics.median_high(link.uplink for link in selected)
-        seconds = max(
-            self._budget_size / (self.typical_uplink or median), self._min_upload_size / median
-        )
+        uplink = self.typical_uplink or median
+        seconds = max(self._budget_size / uplink, self._min_upload_size / median)
+        share_size = self._microbatch_count / len(selected)
+        self._result_seconds = self._compute_result_size(share_size) / uplink
         self.upload_budget_seconds = max(SELECTION_SLACK * seconds, free_seconds)
         self._max_uplink = MAX_UPLINK_RATIO * max(self.typical_uplink or 0.0, median)
 
-    def choose_gradient_codec(self, link: LinkTiming, is_early: bool) -> str:
-        """An early upload starts when this stage's flow ends, before the Reduce phase."""
-        target_seconds = self._get_upload_target(is_early)
-        return choose_gradient_codec(
-            self._upload_sizes, min(link.uplink, self._max_uplink), target_seconds
-        )
+    def choose_gradient_codec(self, link: LinkTiming, share_size: int) -> str:
+        """Return the codec that fills the time which the share's results have left."""
+        seconds = self.upload_budget_seconds + self._result_seconds
+        size = seconds * link.uplink - self._compute_result_size(share_size)
+        max_size = self.upload_budget_seconds * self._max_uplink
+        return choose_gradient_codec(self._upload_sizes, min(size, max_size))
 
     def compute_upload_delay(self, link: LinkTiming) -> float:
-        """Return by how many seconds the worker's smallest upload exceeds the target."""
-        return self._min_upload_size / link.uplink - self._get_upload_target(is_early=True)
+        """Return by how many seconds the worker's smallest upload exceeds the budget."""
+        return self._min_upload_size / link.uplink - self.upload_budget_seconds
 
     def compute_capacities(self, links: Mapping[int, LinkTiming]) -> dict[int, float]:
         """Return the relative share of each worker."""
@@ -128,16 +129,14 @@ class CapacityModel:
         return max(
             self._compute_transfer_seconds(link),
             link.hand_off_seconds - max_overhead,
+            (1 + BACKWARD_PASS_COUNT) / 2 * self._typical.pass_seconds,
             MIN_BUSY_SECONDS,
         )
 
     def _compute_transfer_seconds(self, link: LinkTiming) -> float:
         size = self._codecs.hand_off_size
-        return max(self.compression_ratio * size / link.uplink, size / link.downlink)
+        return max(self._typical.compression_ratio * size / link.uplink, size / link.downlink)
 
-    def _get_upload_target(self, is_early: bool) -> float:
-        budget_seconds = self.upload_budget_seconds
-        # With overlapped steps, the others need the uplink for their hand-offs in that time.
-        has_spare_time = is_early and self.depth == 1
-        spare_seconds = min(self.spare_times, default=0.0) if has_spare_time else 0.0
-        return max(budget_seconds, spare_seconds + LATER_STAGE_BUDGET_RATIO * budget_seconds)
+    def _compute_result_size(self, share_size: float) -> float:
+        size = self._codecs.output_size + self._codecs.input_gradient_size
+        return share_size * self._typical.compression_ratio * size

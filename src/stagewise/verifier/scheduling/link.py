@@ -3,6 +3,7 @@
 import asyncio
 import enum
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.worker import Ready, WeightsDelta
 from stagewise.relay.store import RelayError
 from stagewise.transport.connection import TICK_SECONDS, Connection, Reply
+from stagewise.verifier.scheduling.pacing import Load, Pacer, Resource, sum_loads
 from stagewise.verifier.scheduling.timing import (
     DEADLINE_RATIO,
     LinkTiming,
@@ -22,8 +24,8 @@ from stagewise.verifier.scheduling.timing import (
 
 logger = logging.getLogger(__name__)
 
-# Two bulk requests of one round trip each keep a resource busy.
-BULK_WINDOW = 2
+# Of one queue. It bounds the delay of a hand-off if the worker is slower than predicted.
+MAX_PENDING_BULK_COUNT = 6
 # A reply may exceed the requested size by this much, so that a wrong size still gives a strike and
 # a task error fits.
 MAX_REPLY_SIZE_RATIO, REPLY_OVERHEAD_BYTES = 2, 16 * 1024
@@ -41,6 +43,13 @@ class Queue(enum.IntEnum):
 
 Route = Callable[["WorkerLink", Message, int], asyncio.Future[Any] | None]
 """Sends a request through a relay, given the limit of its reply's size, or returns None."""
+PACED_RESOURCES = {
+    Queue.WEIGHTS: (Resource.DOWNLINK,),
+    Queue.GRADIENTS: (Resource.DEVICE,),
+    Queue.UPLOADS: (Resource.UPLINK,),
+    Queue.AUDITS: (Resource.DOWNLINK, Resource.DEVICE),
+}
+"""In order of priority."""
 
 
 @dataclass(eq=False, slots=True)
@@ -91,6 +100,8 @@ class WorkerLink:
         self.is_measured = False
         self.is_draining = False
         self.last_admitted_attempt = -1
+        self.share_size = 0
+        """The expected number of its microbatches in the newest attempt."""
         self.last_task_attempt = 0
         """The newest attempt that may have sent the worker a task or an audit."""
         self.known_strike_count = 0
@@ -105,6 +116,8 @@ class WorkerLink:
         self._queues = {queue: deque[Request]() for queue in Queue}
         self._blocked: dict[str, list[Request]] = {}
         """By the hash of a replica whose delta is still queued, the requests that need it."""
+        self._pacer = Pacer()
+        self._pacing_timer: asyncio.TimerHandle | None = None
         self._head_start_time = 0.0
         self._head_start_byte_count = 0
 
@@ -136,10 +149,10 @@ class WorkerLink:
         requests = chain(self.pending, self._queues[Queue.WEIGHTS])
         return sum(isinstance(request.message, WeightsDelta) for request in requests)
 
-    def compute_backlog_seconds(self) -> float:
-        """Return the predicted time of the requests that a new audit would wait for."""
-        speed, requests = self.timing.speed, chain(self.pending, self._queues[Queue.AUDITS])
-        return sum(speed.predict_seconds(request.cost) for request in requests)
+    def compute_backlog(self) -> Load:
+        """Return the load of the requests that a new audit would wait for."""
+        requests = chain(self.pending, self._queues[Queue.AUDITS])
+        return sum_loads(self.timing.predict_load(request.cost) for request in requests)
 
     def predict_delay(self) -> float:
         """Return `delay_seconds` after the queued parts of uploads, at the measured uplink."""
@@ -191,20 +204,35 @@ class WorkerLink:
             self._start_request(request)
         else:
             self._queues[request.queue].append(request)
-            self._advance_queue(request.queue)
+            if len(self._queues[request.queue]) == 1:
+                self._advance_queues()
 
-    def _advance_queue(self, key: Queue) -> None:
+    def _advance_queues(self, min_time: float = 0.0) -> None:
+        """Send the bulk requests that are due. A timer for `min_time` can fire slightly early."""
+        loop, next_time = asyncio.get_running_loop(), math.inf
+        now = max(loop.time(), min_time)
+        for key, queue in self._queues.items():
+            while queue and (send_time := self._get_send_time(key)) <= now:
+                self._start_request(queue.popleft())
+            if queue:
+                next_time = min(next_time, send_time)
+        if self._pacing_timer is not None:
+            self._pacing_timer.cancel()
+        if next_time < math.inf:
+            self._pacing_timer = loop.call_at(next_time, self._advance_queues, next_time)
+
+    def _get_send_time(self, key: Queue) -> float:
         """The requests of a probe leave together, because its weights can expire in between."""
-        queue = self._queues[key]
-        while (
-            queue
-            and sum(
-                item.queue is key and (item.has_deadline or key is Queue.WEIGHTS)
-                for item in self.pending
-            )
-            < BULK_WINDOW
-        ):
-            self._start_request(queue.popleft())
+
+        def is_paced(request: Request) -> bool:
+            return request.queue is key and (request.has_deadline or key is Queue.WEIGHTS)
+
+        pending_count = sum(map(is_paced, self.pending))
+        if not (pending_count and is_paced(self._queues[key][0])):
+            return -math.inf
+        if pending_count >= MAX_PENDING_BULK_COUNT:
+            return math.inf
+        return self._pacer.get_idle_time(PACED_RESOURCES[key])
 
     def _start_request(self, request: Request) -> None:
         is_withdrawn = request.result.done() and request.queue is not Queue.WEIGHTS
@@ -213,7 +241,9 @@ class WorkerLink:
             return
         if not self.pending:
             self._restart_timers()
+            self._pacer = Pacer()
         request.send_time = asyncio.get_running_loop().time()
+        self._pacer.add_load(self.timing.predict_load(request.cost), request.send_time)
         self.pending.append(request)
         max_reply_bytes = MAX_REPLY_SIZE_RATIO * request.cost.reply_size + REPLY_OVERHEAD_BYTES
         call = request.route(self, request.message, max_reply_bytes) if request.route else None
@@ -262,5 +292,4 @@ class WorkerLink:
         if error is not None and request.is_awaited and not isinstance(error, RelayError):
             self.on_task_error()
         request.resolve_result(call.result() if error is None else None)
-        if request.queue is not None:
-            self._advance_queue(request.queue)
+        self._advance_queues()

@@ -56,11 +56,11 @@ class WorkerPool:
         self.dispute_counts = Counter[int]()
         """By worker ID, its claims that were contradicted, and are not confirmed."""
         self.selector = Selector(config, codecs, min(sizes.values()), detector)
-        self.capacity = CapacityModel(config, codecs, self.upload_sizes)
         pass_flops = 2 * codecs.layout.parameter_count * config.model.sequence_length
         self.typical_overheads = TypicalOverheads(
             2 * config.scheduling.task_timeout_seconds, pass_flops / MIN_FLOPS_PER_SECOND
         )
+        self.capacity = CapacityModel(config, codecs, self.upload_sizes, self.typical_overheads)
         self.selection = Selection({})
         """For the next attempt."""
         self.members = StageMembers(codecs.layout.stage_index, config.verification)

@@ -54,6 +54,10 @@ class Router:
                 return worker_id
         return None
 
+    def predict_share_size(self, worker_id: int, task_count: int) -> int:
+        capacity = self._capacities.get(worker_id)
+        return round(task_count * capacity / sum(self._capacities.values())) if capacity else 0
+
     def is_share_complete(self, worker_id: int, task_count: int) -> bool:
         """Return whether the first `task_count` draws almost surely select the worker no more."""
         end_time = (task_count + len(self._capacities) / 4) / sum(self._capacities.values())
@@ -89,9 +93,9 @@ def compute_delay_factor(delay_seconds: float, max_delay_seconds: float) -> floa
     return min(max(1 - delay_seconds / max_delay_seconds, MIN_DELAY_FACTOR), 1.0)
 
 
-def choose_gradient_codec(sizes: Mapping[str, int], uplink: float, budget_seconds: float) -> str:
-    """Return the largest codec in `sizes` that fits the budget, or else the smallest."""
-    fitting = [name for name, size in sizes.items() if size <= uplink * budget_seconds]
+def choose_gradient_codec(sizes: Mapping[str, int], max_size: float) -> str:
+    """Return the largest codec in `sizes` that fits `max_size`, or else the smallest."""
+    fitting = [name for name, size in sizes.items() if size <= max_size]
     if fitting:
         return max(fitting, key=sizes.__getitem__)
     return min(sizes, key=sizes.__getitem__)

@@ -109,19 +109,18 @@ class Selector:
         speed = link.timing.speed
         return self._download_size / speed.downlink + max(speed.slowness.values(), default=0.0)
 
-    def _predict_upload_seconds(self, link: WorkerLink) -> float:
-        """Return the time that a share of any size costs."""
+    def _predict_share_seconds(self, link: WorkerLink) -> float:
+        """Return the time that a share of any size costs, from its weights to its upload."""
         speed = link.timing.speed
-        return self._upload_size / speed.uplink + speed.sum_slowness(SHARE_KINDS)
+        seconds = self._upload_size / speed.uplink + self._download_size / speed.downlink
+        return seconds + speed.sum_slowness(SHARE_KINDS)
 
     def _select_within_ratio(
         self, links: list[WorkerLink], live: list[WorkerLink], max_ratio: float
     ) -> list[WorkerLink]:
         """Compare the durations of a share of one microbatch with their median over `live`."""
         seconds = {
-            link: self._predict_upload_seconds(link)
-            + self._result_size / link.timing.uplink
-            + self._download_size / link.timing.downlink
+            link: self._predict_share_seconds(link) + self._result_size / link.timing.uplink
             for link in live
         }
         latency = statistics.median_low(link.timing.latency_seconds for link in live)
@@ -133,7 +132,7 @@ class Selector:
         self, links: list[WorkerLink], min_count: int, alternates: bool
     ) -> list[WorkerLink]:
         """Slow uplinks cannot carry an upload in each of several open attempts, and alternate."""
-        seconds = {link: self._predict_upload_seconds(link) for link in links}
+        seconds = {link: self._predict_share_seconds(link) for link in links}
         links = sorted(links, key=seconds.__getitem__)
         slowest_seconds = seconds[links[: max(1, min_count)][-1]]
         limit = max(SELECTION_SLACK * slowest_seconds, self.compute_free_seconds())

@@ -14,7 +14,9 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
+from stagewise.protocol.worker import BACKWARD_PASS_COUNT, ENCODING_PASS_COUNT
 from stagewise.transport.connection import Connection
+from stagewise.verifier.scheduling.pacing import Load
 
 # Links above this rate count as equal: the estimate is noise there, and the link is no bottleneck.
 MAX_BYTES_PER_SECOND = 125e6
@@ -50,6 +52,17 @@ class RequestKind(enum.IntEnum):
 
 HAND_OFF_KINDS = (RequestKind.FORWARD, RequestKind.BACKWARD)
 SHARE_KINDS = (*HAND_OFF_KINDS, RequestKind.UPLOAD)
+PASS_COUNTS = {
+    RequestKind.WEIGHTS: (ENCODING_PASS_COUNT, 0),
+    RequestKind.TRANSFER: (0, 0),
+    RequestKind.FORWARD: (0, 1),
+    RequestKind.BACKWARD: (0, BACKWARD_PASS_COUNT),
+    RequestKind.UPLOAD: (ENCODING_PASS_COUNT, 0),
+    RequestKind.REPETITION: (0, BACKWARD_PASS_COUNT),
+    RequestKind.AUDIT: (0, BACKWARD_PASS_COUNT),
+    RequestKind.UPLOAD_AUDIT: (ENCODING_PASS_COUNT, BACKWARD_PASS_COUNT),
+}
+"""The computation of a request and of each of its microbatches, in forward passes."""
 
 
 class RequestCost(NamedTuple):
@@ -96,8 +109,14 @@ class TypicalOverheads:
         self._base_seconds = base_seconds
         self.max_pass_seconds = max_pass_seconds
         self._peaks: dict[RequestKind, Peak] = {}
+        self.pass_seconds = 0.0
+        """The median of the declared times. No deadline depends on it."""
+        self.compression_ratio = 1.0
+        """The size of the last flow's results, relative to their uncompressed size."""
 
     def update_peaks(self, timings: Collection["LinkTiming"]) -> None:
+        declared = [item.declared_pass_seconds for item in timings]
+        self.pass_seconds = statistics.median_low(declared or [0.0])
         for kind in RequestKind:
             if peaks := sorted(item.peaks[kind] for item in timings if kind in item.peaks):
                 self._peaks[kind] = peaks[(len(peaks) - 1) // 2]
@@ -116,7 +135,7 @@ class LinkTiming:
         self._typical = typical
         self.downlink = MAX_BYTES_PER_SECOND
         """The rate at which the worker downloads and applies weights, in bytes per second."""
-        self.round_trip_seconds = 0.0
+        self.round_trip_seconds = self.declared_pass_seconds = 0.0
         self.peaks: dict[RequestKind, Peak] = {}
         self.planned_speed: Speed | None = None
         """By which its work was sized. Later measurements cannot extend its deadlines."""
@@ -160,6 +179,18 @@ class LinkTiming:
     def compute_slice_size(self, rate: float) -> int:
         """Return the bytes of a bulk request that takes one round trip at `rate` bytes a second."""
         return max(MIN_TIMED_FRAME_BYTES, int(rate * max(MIN_SLICE_SECONDS, self.latency_seconds)))
+
+    def predict_load(self, cost: RequestCost) -> Load:
+        kind, count, typical = cost.kind, cost.microbatch_count, self._typical
+        fixed_pass_count, pass_count = PASS_COUNTS[kind]
+        reply_size = cost.reply_size * (typical.compression_ratio if kind in HAND_OFF_KINDS else 1)
+        return Load(
+            # Unlike the peak, `downlink` includes the round trip of a download.
+            cost.request_size / min(DEADLINE_RATIO * self.downlink, self._get_peak_downlink()),
+            (fixed_pass_count + count * pass_count) * typical.pass_seconds
+            + count * self._slowness.get(kind, 0.0),
+            reply_size / self.uplink,
+        )
 
     def compute_allowed_seconds(self, cost: RequestCost) -> float:
         """Return how long a request may be the worker's oldest before it causes a delay."""
@@ -233,6 +264,9 @@ class LinkTiming:
             estimate = max(seconds, samples[-1])
             self._slowness_samples[kind] = [estimate] * SLOWNESS_SAMPLE_COUNT
             self._slowness = self._slowness | {kind: estimate}
+
+    def _get_peak_downlink(self) -> float:
+        return max(self.downlink, self._peak_download_rate)
 
     def _record_slowness(self, kind: RequestKind, seconds: float) -> None:
         """The median ignores a pause of the worker's process."""
