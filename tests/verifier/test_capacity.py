@@ -89,10 +89,12 @@ def test_few_fibre_links_do_not_make_every_other_delta_late():
     assert shares[14] < shares[0] * 0.75
 
 
-@pytest.mark.parametrize(
-    ("uplink", "codec"), [(2.5e5, "int0.5"), (3e5, "int0.75"), (4e5, "int1"), (8e5, "int2")]
-)
-def test_all_stages_get_the_same_upload_time(uplink, codec):
+@pytest.mark.parametrize("codec", ["int0.5", "int0.75", "int1", "int2"])
+def test_all_stages_get_the_same_time_for_results_and_uploads(codec):
+    def compute_sent_size(name):
+        return 2 * 16 * CODECS.hand_off_size + CODECS.get_gradient_codec(name).payload_size
+
+    uplink = 4e5 * compute_sent_size(codec) / compute_sent_size("int1")
     links = dict(enumerate([create_link(uplink)] * 16))
     model = create_model(links)
     model.typical_uplink = 4e5

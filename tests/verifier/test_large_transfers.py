@@ -4,6 +4,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 from stagewise.protocol.worker import Audit, DeltaPart, FetchUpload
+from stagewise.verifier import tasks
 from stagewise.verifier.scheduling import replica_feed
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.replica_download import ReplicaDownload
@@ -43,6 +44,7 @@ def test_parts_of_audits_deltas_and_uploads_share_a_link(monkeypatch):
 
     monkeypatch.setattr(WorkerLink, "_finish_request", record_reply)
     monkeypatch.setattr(LinkTiming, "compute_slice_size", lambda timing, rate: 16)
+    monkeypatch.setattr(tasks, "MAX_BULK_TOKEN_COUNT", 0)
     overrides = ("training.overlap_ramp_steps=0", "compression.weight_gradient=int1")
     with create_harness(5, *overrides) as harness:
         harness.run_steps(8)

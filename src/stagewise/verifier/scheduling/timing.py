@@ -198,7 +198,8 @@ class LinkTiming:
         # An estimate that no download has confirmed can be far too high.
         speed = Speed(uplink, min(downlink, self._peak_download_rate or math.inf), slowness)
         seconds = speed.predict_seconds(cost) + self._typical.predict_seconds(cost)
-        if cost.kind is RequestKind.WEIGHTS:  # Its reply can leave together with that of a task.
+        if cost.kind in (RequestKind.WEIGHTS, RequestKind.TRANSFER):
+            # Its reply can leave together with that of a task.
             seconds += speed.sum_slowness(HAND_OFF_KINDS)
         return DEADLINE_RATIO * seconds
 
