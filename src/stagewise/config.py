@@ -128,6 +128,9 @@ class DataConfig(Section, frozen=True, kw_only=True):
     sources: tuple[DataSource, ...] = ()
     """Default: the source of the interpreter's standard library, as bytes."""
     validation_fraction: Fraction = 0.02
+    mask_documents: bool = False
+    """A token attends only to its own document. Set it for conversations, whose replies must not
+    depend on others. It is off because pretraining rarely needs it. See journal/chat-data.md."""
     revision: NonNegativeInt = 0
     """Increase it to change the data of a run that has started. Any other change is refused."""
     split_length: NonNegativeInt = 0

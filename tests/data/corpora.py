@@ -1,18 +1,28 @@
 """Token files, tokenizers and configurations for the data tests."""
 
 import json
+import random
 import struct
 
 import numpy as np
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, processors, trainers
 
 from stagewise.config import DataConfig, DataSource, ModelConfig, RunConfig, TrainingConfig
+from stagewise.data.documents import ReadOptions
+from stagewise.data.preparation import prepare_token_file
+from stagewise.data.tokenizer import load_tokenizer
 
 DOCUMENTS = [
     "The first document.\n\nIt has two paragraphs.\n",
     "Zürich, 東京 and naïve café text",
     "def add(left, right):\n    return left + right\n",
 ]
+
+
+CHAT_TEMPLATE = (
+    "{% for message in messages %}<s>{{ message.role }}\n{{ message.content }}</s>\n{% endfor %}"
+    "{% if add_generation_prompt %}<s>assistant\n{% endif %}"
+)
 
 
 def create_config(*sources, validation_fraction=0.1, seed=0, **model_fields):
@@ -77,3 +87,38 @@ def write_tokenizer(directory, style="byte_level", vocabulary_size=300, extra_wo
     settings = {"eos_token": "</s>", "tokenizer_class": "PreTrainedTokenizerFast"}
     (directory / "tokenizer_config.json").write_text(json.dumps(settings))
     return tokenizer
+
+
+def write_chat_tokenizer(directory, template=CHAT_TEMPLATE):
+    tokenizer = write_tokenizer(directory)
+    (directory / "chat_template.jinja").write_text(template)
+    return tokenizer
+
+
+def write_conversations(path, conversations):
+    """The texts of a conversation alternate between the user and the assistant."""
+    roles = ("user", "assistant")
+    records = [
+        {
+            "messages": [
+                {"role": roles[index % 2], "content": text} for index, text in enumerate(item)
+            ]
+        }
+        for item in conversations
+    ]
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+    return path
+
+
+def write_chat_token_file(directory):
+    """Some prompts are longer than a sample, and some replies are empty."""
+    generator, words = random.Random(0), " ".join(DOCUMENTS).split()
+    conversations = [
+        [" ".join(generator.choices(words, k=generator.choice([0, 2, 6, 20]))) for _ in range(2)]
+        for _ in range(2000)
+    ]
+    write_chat_tokenizer(directory / "tokenizer")
+    files = [write_conversations(directory / "chat.jsonl", conversations)]
+    tokenizer, path = load_tokenizer(str(directory / "tokenizer")), directory / "chat.bin"
+    prepare_token_file(files, ReadOptions("chat", "messages"), tokenizer, path)
+    return path

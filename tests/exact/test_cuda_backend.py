@@ -42,6 +42,7 @@ CASES_OF_SEVERAL_TILES = {
     ],
     "norm": [dataclasses.replace(SMALL_CASE, sequence_count=1, token_count=260)],
     "attention": [Case(token_count=70, head_count=4, key_value_head_count=2, head_size=34)],
+    "masked_attention": [Case(token_count=140, head_count=1)],
     "swiglu": [dataclasses.replace(SMALL_CASE, output_size=1100)],
 }
 SHARED_MEMORY_BYTES = {86: 99 * 1024, 90: 227 * 1024}

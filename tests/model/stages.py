@@ -11,6 +11,7 @@ from torch import Tensor
 
 from stagewise.config import ModelConfig
 from stagewise.model.executor import StageExecutor
+from stagewise.model.labels import DOCUMENT_START_FLAG, UNCOUNTED_FLAG
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.model.parameters import Role
 from stagewise.model.reference import run_stage
@@ -37,12 +38,22 @@ class Case:
         return executor
 
     def run_forward(self, executor, keys):
-        labels = self.labels[keys] if self.layout.is_last else None
-        return executor.run_forward(keys, self.inputs[keys], labels)
+        has_labels = self.layout.is_last or self.labels[keys].max() >= DOCUMENT_START_FLAG
+        return executor.run_forward(
+            keys, self.inputs[keys], self.labels[keys] if has_labels else None
+        )
 
     def run_backward(self, executor, keys):
         gradients = None if self.layout.is_last else self.output_gradients[keys]
         return executor.run_backward(keys, gradients)
+
+    def add_flags(self, seed=0):
+        """Key 0 keeps plain labels, and key 1 has no counted token."""
+        draws = torch.from_numpy(np.random.default_rng(seed).random((2, *self.labels[1:].shape)))
+        self.labels[1:] |= (draws[0] < 0.1) * DOCUMENT_START_FLAG | (
+            draws[1] < 0.5
+        ) * UNCOUNTED_FLAG
+        self.labels[1] |= UNCOUNTED_FLAG
 
     def run_autograd(self, keys):
         """Return the outputs, the input gradients and the weight gradient, in float64."""

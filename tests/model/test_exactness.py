@@ -61,6 +61,8 @@ def disturb_executor(generator, case, executor, finished_keys):
 )
 def test_results_do_not_depend_on_the_backend_or_the_schedule(seed, architecture, monkeypatch):
     case, generator = draw_extreme_case(seed, architecture=architecture), random.Random(seed)
+    if seed % 8 >= 3 and architecture != "llama":
+        case.add_flags(seed)
     reference = case.create_executor(uses_reference_backend=True)
     outputs, input_gradients, weight_gradients = compute_digests(case, reference)
     finite_keys = [key for key in KEYS if weight_gradients[key]]

@@ -107,7 +107,9 @@ def test_reference_backend_keeps_operands_on_one_device(name):
         weights = PreparedWeights(case.layout, backend, values)
         passes, total = StagePasses(case.layout, backend), backend.import_tensor(case.weights)
         outputs = passes.run_forward(weights, KEYS, case.inputs, labels)
-        input_gradients = passes.run_backward(weights, KEYS, gradients, flat_total=total)
+        input_gradients = passes.run_backward(
+            weights, KEYS, gradients, flat_total=total, is_final=True
+        )
     for result in (outputs, input_gradients):
         assert (result.device.type, result.dtype) == ("meta", torch.float32)
 

@@ -57,9 +57,9 @@ class AttackingExecutor(StageExecutor):
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         self._corrupt_weights()
         self._store_rows("stage_input", keys, inputs)
-        self._store_rows("labels", keys, labels)
+        self._store_rows("labels", keys, labels if self.layout.is_last else None)
         inputs = self._corrupt_rows("stage_input", inputs, keys)
-        if labels is not None:
+        if labels is not None and self.layout.is_last:
             labels = self._corrupt_rows("labels", labels, keys)
         outputs = super().run_forward(keys, inputs, labels)
         self._store_rows("stage_output", keys, outputs)

@@ -50,10 +50,13 @@ def _parse_encoding(context: click.Context, parameter: click.Parameter, value: s
 @click.option(
     "--format",
     "format_name",
-    type=click.Choice(["text", "jsonl", "parquet"], case_sensitive=False),
-    help="The format of every input. Default: by suffix.",
+    type=click.Choice(["text", "jsonl", "parquet", "chat"], case_sensitive=False),
+    help="The format of every input. Default: by suffix. `chat` reads conversations from JSON "
+    "Lines or Parquet, and counts only the assistant's tokens in the loss.",
 )
-@click.option("--field", default="text", show_default=True, help="The JSON key or Parquet column.")
+@click.option(
+    "--field", help="The JSON key or Parquet column. Default: text, or messages for chat."
+)
 @click.option(
     "--encoding",
     default="utf-8",
@@ -73,7 +76,7 @@ def command(
     output: Path,
     tokenizer_name: str,
     format_name: str | None,
-    field: str,
+    field: str | None,
     encoding: str,
     end_token: str | None,
     parse_special_tokens: bool,
@@ -91,17 +94,23 @@ def command(
     for path in map(output_file.with_suffix, TOKEN_FILE_SUFFIXES[::-1]):
         if path.exists() and not overwrite:
             raise click.ClickException(f"{path} exists. Give --overwrite to replace it.")
-    options = ReadOptions(format_name, field, encoding)
+    if (is_chat := format_name == "chat") and end_token is not None:
+        raise click.UsageError("The chat template ends each conversation. Omit --end-token.")
+    options = ReadOptions(format_name, field or ("messages" if is_chat else "text"), encoding)
     files = _find_input_files(inputs, options)
     tokenizer = load_tokenizer(tokenizer_name, end_token, parse_special_tokens)
     start_time = time.monotonic()
     metadata = _prepare_with_progress(files, options, tokenizer, output_file)
+    if count := metadata.counted_token_count:
+        click.echo(f"{count:,} tokens are the assistant's, and count in the loss.")
     click.echo(
         f"Wrote {metadata.token_count:,} tokens from {metadata.document_count:,} documents to "
         f"{output_file} in {time.monotonic() - start_time:.1f} s. In the run file:\n\n"
         f"[model]\nvocabulary_size = {tokenizer.vocabulary_size}  # Omit with model.checkpoint.\n\n"
         f"[[data.sources]]\npath = {json.dumps(str(output_file.resolve()), ensure_ascii=False)}"
     )
+    if is_chat:
+        click.echo("\n[data]\nmask_documents = true")
 
 
 def _find_input_files(inputs: tuple[str, ...], options: ReadOptions) -> list[Path]:

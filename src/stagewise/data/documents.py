@@ -13,11 +13,11 @@ import json
 import lzma
 import os
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from types import ModuleType
-from typing import IO, NamedTuple
+from typing import IO, Any, NamedTuple, TypeVar
 
 from stagewise.data.errors import DataError
 from stagewise.data.multi_stream import DecompressorFactory, MultiStreamReader
@@ -42,6 +42,7 @@ DECOMPRESSORS: dict[str, DecompressorFactory] = {
 
 BoundaryFinder = Callable[[str, int, int], int | None]
 """See `Tokenizer.find_boundary`."""
+Parsed = TypeVar("Parsed")
 
 
 class Fragment(NamedTuple):
@@ -57,7 +58,7 @@ class ReadOptions:
     """How to interpret the input files."""
 
     format_name: str | None = None
-    """`text`, `jsonl` or `parquet`. Default: by suffix, and `text` for an unknown suffix."""
+    """`text`, `jsonl`, `parquet` or `chat`. Default: by suffix, and `text` for an unknown one."""
     field: str = "text"
     encoding: str = "utf-8-sig"
 
@@ -65,9 +66,14 @@ class ReadOptions:
 def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], list[Path]]:
     """Returns the files to read, and the files of a directory that are skipped for their suffix."""
     files = expand_path(path)
-    if options.format_name is not None or not Path(os.path.expanduser(path)).is_dir():
+    if options.format_name not in (None, "chat") or not Path(os.path.expanduser(path)).is_dir():
         return files, []
-    selected = [file for file in files if is_document_file(file)]
+    omitted = (None, "text") if options.format_name == "chat" else (None,)
+    selected = [
+        item for item in files if FORMATS_BY_SUFFIX.get(get_format_suffix(item)) not in omitted
+    ]
+    if not selected and options.format_name == "chat":
+        raise DataError(f"{path} has no JSON Lines or Parquet files")
     if not selected:
         raise DataError(
             f"{path} has no {', '.join(FORMATS_BY_SUFFIX)} files. To read other files as text, "
@@ -85,23 +91,55 @@ def read_fragments(
 ) -> Iterator[Fragment]:
     """Yields the documents of one file in order. Empty and null documents are omitted."""
     suffix = get_format_suffix(path)
-    if options.format_name is None and suffix in UNSUPPORTED_SUFFIXES:
+    if (options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")) != "text":
+        for _, text in read_records(path, options, functools.partial(_get_text, options.field)):
+            yield from _split_document([normalize_document(text)], find_boundary, path)
+        return
+    with _explain_read_errors(path, options, "text"):
+        if options.format_name is None and suffix not in FORMATS_BY_SUFFIX:
+            _check_plain_text(path, options)
+        yield from _split_document(_read_text_blocks(path, options), find_boundary, path)
+
+
+def read_records(
+    path: Path,
+    options: ReadOptions,
+    parse_record: Callable[[dict[str, Any]], Parsed],
+    optional_fields: Sequence[str] = (),
+) -> Iterator[tuple[tuple[str, int], Parsed]]:
+    """Yields a location such as `("line", 3)` with each result. A record has `options.field`.
+
+    `parse_record` refuses a record with `ValueError`.
+    """
+    format_name = options.format_name
+    if format_name in (None, "chat"):
+        format_name = FORMATS_BY_SUFFIX.get(get_format_suffix(path))
+    is_parquet = format_name == "parquet"
+    unit, items = (
+        ("row", _read_parquet(path, options, optional_fields))
+        if is_parquet
+        else ("line", _read_lines(path, options))
+    )
+    with _explain_read_errors(path, options, "parquet" if is_parquet else "jsonl"):
+        for number, item in enumerate(items, 1):
+            try:
+                if record := item if is_parquet else _parse_json_line(item, options.field):
+                    yield (unit, number), parse_record(record)
+            except (ValueError, RecursionError) as error:
+                raise DataError(f"{path}, {unit} {number}: {error}") from None
+
+
+@contextlib.contextmanager
+def _explain_read_errors(path: Path, options: ReadOptions, format_name: str) -> Iterator[None]:
+    suffix = get_format_suffix(path)
+    if options.format_name in (None, "chat") and suffix in UNSUPPORTED_SUFFIXES:
         raise DataError(
             f"{path}: {suffix} files are not a supported corpus format. Convert the file to text, "
             "JSON Lines or Parquet. Token IDs need no preparation: name an uncompressed .bin or "
             ".npy file in data.sources."
         )
-    format_name = options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")
-
     try:
-        if format_name == "text":
-            if options.format_name is None and suffix not in FORMATS_BY_SUFFIX:
-                _check_plain_text(path, options)
-            yield from _split_document(_read_text_blocks(path, options), find_boundary, path)
-            return
-        read_documents = _read_parquet if format_name == "parquet" else _read_json_lines
-        for text in read_documents(path, options):
-            yield from _split_document([_normalize_document(text)], find_boundary, path)
+        yield
     except UnicodeError as error:
         raise DataError(
             f"{path} is not valid {options.encoding.removesuffix('-sig')} text ({error}). Give "
@@ -121,7 +159,7 @@ def _check_plain_text(path: Path, options: ReadOptions) -> None:
         raise OSError("it starts with a JSON object. Give it the suffix .jsonl, or give --format.")
 
 
-def _normalize_document(text: str) -> str:
+def normalize_document(text: str) -> str:
     """Does to a row what `open` does to a text file."""
     return text.removeprefix("\ufeff").replace("\r\n", "\n").replace("\r", "\n")
 
@@ -177,21 +215,15 @@ def _read_text_blocks(path: Path, options: ReadOptions) -> Iterator[str]:
             yield block
 
 
-def _read_json_lines(path: Path, options: ReadOptions) -> Iterator[str]:
+def _read_lines(path: Path, options: ReadOptions) -> Iterator[Any]:
     with _open_text(path, options) as file:
-        lines = iter(functools.partial(file.readline, MAX_LINE_LENGTH), "")
-        for line_number, line in enumerate(lines, 1):
-            if line.isspace():
-                continue
-            try:
-                # Files that were joined with `cat` have a byte-order mark on later lines too.
-                text = _parse_json_line(line.removeprefix("\ufeff"), options.field)
-            except (ValueError, RecursionError) as error:
-                raise DataError(f"{path}, line {line_number}: {error}") from None
-            yield text
+        yield from iter(functools.partial(file.readline, MAX_LINE_LENGTH), "")
 
 
-def _parse_json_line(line: str, field: str) -> str:
+def _parse_json_line(line: str, field: str) -> dict[str, Any] | None:
+    # Files that were joined with `cat` have a byte-order mark on later lines too.
+    if (line := line.removeprefix("\ufeff")).isspace():
+        return None
     if len(line) >= MAX_LINE_LENGTH - 1:
         raise ValueError(f"the line exceeds the limit of {MAX_LINE_LENGTH} characters")
     if line.lstrip().startswith("["):
@@ -211,6 +243,10 @@ def _parse_json_line(line: str, field: str) -> str:
         raise ValueError(f"expected one JSON object on each line, got {type(record).__name__}")
     if field not in record:
         raise ValueError(_describe_missing_field(field, record))
+    return record
+
+
+def _get_text(field: str, record: dict[str, Any]) -> str:
     text = record[field]
     if text is None:
         return ""
@@ -221,21 +257,22 @@ def _parse_json_line(line: str, field: str) -> str:
     return text
 
 
-def _read_parquet(path: Path, options: ReadOptions) -> Iterator[str]:
+def _read_parquet(
+    path: Path, options: ReadOptions, optional_fields: Sequence[str]
+) -> Iterator[Any]:
     pyarrow = _import_pyarrow(path)
     try:
         with pyarrow.parquet.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False) as file:
             if options.field not in file.schema_arrow.names:
                 problem = _describe_missing_field(options.field, file.schema_arrow.names)
                 raise DataError(f"{path}: {problem}")
-            for batch in file.iter_batches(batch_size=256, columns=[options.field]):
-                for text in batch.column(0).to_pylist():
-                    if not isinstance(text, str | None):
-                        raise DataError(
-                            f"{path}: the column {options.field!r} has type "
-                            f"{batch.column(0).type}, expected a string"
-                        )
-                    yield text or ""
+            if pyarrow.types.is_integer(column_type := file.schema_arrow.field(options.field).type):
+                raise DataError(
+                    f"{path}: the column {options.field!r} has type {column_type}, expected text"
+                )
+            columns = {options.field, *optional_fields}.intersection(file.schema_arrow.names)
+            for batch in file.iter_batches(batch_size=256, columns=sorted(columns)):
+                yield from batch.to_pylist()
     except pyarrow.ArrowException as error:
         raise DataError(f"{path} is not a readable Parquet file: {error}") from error
 

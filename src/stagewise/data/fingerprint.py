@@ -39,13 +39,14 @@ def compute_data_version(config: RunConfig, splitters: list[SourceSplitter]) -> 
     fraction = float(config.data.validation_fraction)
     hashes = [source.content_hash for source in sources]
     description = (config.training.seed, fraction, config.data.split_length, weights, hashes)
+    suffix = ["mask_documents"] if config.data.mask_documents else []
     shards = [shard for source in sources for shard in source.shards]
     metadata = [shard.metadata for shard in shards if shard.metadata]
     added_tokens = {pair for item in metadata for pair in item.added_tokens.items()}
     hash_count = max(MIN_SUMMARY_HASH_COUNT, PASSAGE_SAMPLE_SIZE // len(sources))
     return DataVersion(
         revision=config.data.revision,
-        fingerprint=_hash_description((*description, source_ids)),
+        fingerprint=_hash_description((*description, source_ids, *suffix)),
         token_count=sum(len(shard.tokens) for shard in shards),
         sources=tuple(zip(source_ids, weights, strict=True)),
         validation_fraction=fraction,
@@ -53,7 +54,9 @@ def compute_data_version(config: RunConfig, splitters: list[SourceSplitter]) -> 
             splitter.create_summary(source_id, hash_count)
             for splitter, source_id in zip(splitters, source_ids, strict=True)
         ),
-        released_fingerprints=_list_released_fingerprints(config, sources, shard_descriptions),
+        released_fingerprints=()
+        if suffix
+        else _list_released_fingerprints(config, sources, shard_descriptions),
         tokenizer_fingerprint=metadata[0].tokenizer_fingerprint if metadata else "",
         end_token_ids=tuple(dict.fromkeys(item.end_token_id for item in metadata)),
         has_foreign_tokens=len(metadata) < len(shards)

@@ -10,16 +10,19 @@ from array import array
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 from blake3 import blake3
 
+from stagewise.data.conversations import read_conversations
 from stagewise.data.documents import Fragment, ReadOptions, read_fragments
 from stagewise.data.errors import DataError
 from stagewise.data.token_files import write_megatron_index
 from stagewise.data.tokenizer import EncodedBatch, Tokenizer, hash_encoding
 from stagewise.files import create_directory, rename_tree, sync_tree
+from stagewise.model.labels import get_token_ids, mark_counted
 
 BATCH_CHARACTER_COUNT = 1 << 21
 BATCH_FRAGMENT_COUNT = 1 << 13
@@ -29,6 +32,7 @@ MAX_SEQUENCE_LENGTH = 1 << 30
 METADATA_SUFFIX = ".meta.json"
 TOKEN_FILE_SUFFIXES = (METADATA_SUFFIX, ".idx", ".bin")
 """In the order in which the files are written."""
+Item = TypeVar("Item")
 
 
 class TokenFileMetadata(msgspec.Struct, frozen=True):
@@ -47,6 +51,8 @@ class TokenFileMetadata(msgspec.Struct, frozen=True):
     """Those that occur in the file, by ID. `tokenizer_fingerprint` does not cover them."""
     encoding_hash: str | None = None
     """The result of `hash_encoding`. Releases before 0.5.0 did not record it."""
+    counted_token_count: int | None = None
+    """Of a file of conversations, whose other tokens have `UNCOUNTED_FLAG`."""
 
 
 def read_metadata(token_file: Path) -> TokenFileMetadata | None:
@@ -72,10 +78,18 @@ def encode_files(
         for path in paths
         for fragment in read_fragments(path, options, tokenizer.find_boundary)
     )
-    pending: collections.deque[tuple[list[Fragment], Future[EncodedBatch]]] = collections.deque()
+    return _encode_batches(
+        _batch_items(fragments, lambda item: len(item.text)), tokenizer.encode_fragments
+    )
+
+
+def _encode_batches(
+    batches: Iterable[list[Item]], encode_batch: Callable[[list[Item]], EncodedBatch]
+) -> Iterator[tuple[list[Item], EncodedBatch]]:
+    pending: collections.deque[tuple[list[Item], Future[EncodedBatch]]] = collections.deque()
     with ThreadPoolExecutor(PENDING_BATCH_COUNT - 1) as executor:
-        for batch in _batch_fragments(fragments):
-            pending.append((batch, executor.submit(tokenizer.encode_fragments, batch)))
+        for batch in batches:
+            pending.append((batch, executor.submit(encode_batch, batch)))
             if len(pending) == PENDING_BATCH_COUNT:
                 oldest, future = pending.popleft()
                 yield oldest, future.result()
@@ -94,8 +108,13 @@ def prepare_token_file(
     create_directory(output_file.parent)
     with tempfile.TemporaryDirectory(prefix=".prepare-", dir=output_file.parent) as directory:
         token_file = Path(directory, output_file.name)
-        batches = encode_files(paths, options, tokenizer)
-        metadata = _write_tokens(batches, tokenizer, token_file, on_progress)
+        if options.format_name == "chat":
+            metadata = _write_conversations(paths, options, tokenizer, token_file, on_progress)
+        else:
+            batches = encode_files(paths, options, tokenizer)
+            metadata = _write_tokens(batches, tokenizer, token_file, on_progress)
+        if metadata.counted_token_count == 0:
+            raise DataError("no conversation of the input has a reply with the role 'assistant'")
         if metadata.document_count == 0:
             raise DataError("the input has no text: every document is empty")
         token_file.with_suffix(METADATA_SUFFIX).write_bytes(
@@ -109,12 +128,32 @@ def prepare_token_file(
     return metadata
 
 
-def _write_tokens(
-    batches: Iterable[tuple[list[Fragment], EncodedBatch]],
+def _write_conversations(
+    paths: Iterable[Path],
+    options: ReadOptions,
     tokenizer: Tokenizer,
     token_file: Path,
     on_progress: Callable[[int], None],
 ) -> TokenFileMetadata:
+    from stagewise.data.chat import TOKEN_TYPE, ChatEncoder
+
+    encoder = ChatEncoder(tokenizer)
+    conversations = (item for path in paths for item in read_conversations(path, options))
+    batches = _batch_items(conversations, lambda item: item.character_count)
+    encoded = _encode_batches(batches, encoder.encode_conversations)
+    metadata = _write_tokens(encoded, tokenizer, token_file, on_progress, TOKEN_TYPE)
+    return msgspec.structs.replace(metadata, end_token_id=encoder.end_token_id)
+
+
+def _write_tokens(
+    batches: Iterable[tuple[list[Any], EncodedBatch]],
+    tokenizer: Tokenizer,
+    token_file: Path,
+    on_progress: Callable[[int], None],
+    flagged_type: np.dtype | None = None,
+) -> TokenFileMetadata:
+    """With a `flagged_type`, the items are conversations, and otherwise fragments."""
+    has_flags, counted_token_count = flagged_type is not None, 0
     sequence_lengths = array("i")
     sequence_length = token_count = document_count = max_token_id = 0
     hasher, is_used = (
@@ -123,22 +162,24 @@ def _write_tokens(
     )
     with token_file.open("wb") as file:
         for fragments, (tokens, lengths) in batches:
-            if tokenizer.added_tokens:
-                is_used[tokens] = True
             file.write(tokens.data)
             hasher.update(tokens.view(np.uint8).data)
+            if has_flags:
+                counted_token_count += int(mark_counted(tokens).sum())
+            token_ids = get_token_ids(tokens) if has_flags else tokens
+            if tokenizer.added_tokens:
+                is_used[token_ids] = True
             for fragment, length in zip(fragments, lengths, strict=True):
                 sequence_length += length
-                document_count += fragment.is_last
-                if fragment.is_last or sequence_length >= MAX_SEQUENCE_LENGTH:
+                document_count += (is_last := has_flags or fragment.is_last)
+                if is_last or sequence_length >= MAX_SEQUENCE_LENGTH:
                     sequence_lengths.append(sequence_length)
                     sequence_length = 0
             token_count += len(tokens)
-            max_token_id = max(max_token_id, int(tokens.max(initial=0)))
+            max_token_id = max(max_token_id, int(token_ids.max(initial=0)))
             on_progress(token_count)
-    write_megatron_index(
-        token_file.with_suffix(".idx"), tokenizer.dtype, np.asarray(sequence_lengths)
-    )
+    dtype = tokenizer.dtype if flagged_type is None else flagged_type
+    write_megatron_index(token_file.with_suffix(".idx"), dtype, np.asarray(sequence_lengths))
     return TokenFileMetadata(
         format_version=1,
         tokenizer=tokenizer.name,
@@ -150,15 +191,18 @@ def _write_tokens(
         content_hash=hasher.hexdigest(),
         added_tokens={key: text for key, text in tokenizer.added_tokens.items() if is_used[key]},
         encoding_hash=hash_encoding(tokenizer),
+        counted_token_count=counted_token_count if has_flags else None,
     )
 
 
-def _batch_fragments(fragments: Iterable[Fragment]) -> Iterator[list[Fragment]]:
-    batch: list[Fragment] = []
+def _batch_items(
+    items: Iterable[Item], count_characters: Callable[[Item], int]
+) -> Iterator[list[Item]]:
+    batch: list[Item] = []
     character_count = 0
-    for fragment in fragments:
-        batch.append(fragment)
-        character_count += len(fragment.text)
+    for item in items:
+        batch.append(item)
+        character_count += count_characters(item)
         if character_count >= BATCH_CHARACTER_COUNT or len(batch) >= BATCH_FRAGMENT_COUNT:
             yield batch
             batch, character_count = [], 0

@@ -22,8 +22,9 @@ from stagewise.data.mixture import Mixture
 from stagewise.data.periods import MixtureHistory
 from stagewise.data.permutation import permute_indices
 from stagewise.data.source_splitter import SourceSplitter
-from stagewise.data.sources import TextTokenFiles, check_token_range, open_sources
+from stagewise.data.sources import TextTokenFiles, open_sources
 from stagewise.data.windows import Windows
+from stagewise.model.labels import DOCUMENT_START_FLAG, UNCOUNTED_FLAG
 from stagewise.protocol.data_records import DataPeriod, MixtureSummary
 
 
@@ -91,7 +92,7 @@ class Sampler:
         }
 
     def get_samples(self, sample_ids: Sequence[int]) -> np.ndarray:
-        """Returns int64 tokens of shape `[len(sample_ids), sequence_length + 1]`."""
+        """Returns int64 `[len(sample_ids), sequence_length + 1]`, with `model.labels`' flags."""
 
         def count_windows(source_index: int, fraction: float) -> int:
             return len(self._get_training_windows(source_index, fraction))
@@ -162,5 +163,11 @@ class Sampler:
             np.concatenate(arrays, out=sample, casting="unsafe")
         for row in np.flatnonzero(((samples < 0) | (samples >= model.vocabulary_size)).any(1)):
             for shard, part in windows[row]:
-                check_token_range(shard.tokens[part], shard.name, model.vocabulary_size)
+                shard.check_range(part, model.vocabulary_size)
+        if self._config.data.mask_documents:
+            for sample, parts in zip(samples, windows, strict=True):
+                is_start = np.concatenate(
+                    [shard.mark_document_starts(part) for shard, part in parts]
+                )
+                sample[is_start] |= DOCUMENT_START_FLAG | UNCOUNTED_FLAG
         return samples

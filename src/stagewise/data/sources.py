@@ -34,6 +34,7 @@ from stagewise.data.tokenizer import (
     load_checkpoint_tokenizer,
 )
 from stagewise.file_limit import raise_open_file_limit
+from stagewise.model.labels import UNCOUNTED_FLAG, get_token_ids
 
 STARTUP_CHECK_TOKEN_COUNT = 1 << 16
 """Checked in each shard when it is opened. This detects a wrong tokenizer without a full scan."""
@@ -98,6 +99,16 @@ class Shard:
     file: MappedFile | None = None
     index: MegatronIndex | None = None
 
+    @property
+    def has_flags(self) -> bool:
+        return self.metadata is not None and self.metadata.counted_token_count is not None
+
+    def check_range(self, positions: slice, vocabulary_size: int) -> None:
+        tokens = self.tokens[positions]
+        check_token_range(
+            get_token_ids(tokens) if self.has_flags else tokens, self.name, vocabulary_size
+        )
+
     def map_index(self) -> "Shard":
         return replace(self, index=self.index and self.index.create_mapped_copy())
 
@@ -106,6 +117,15 @@ class Shard:
         if self.index is None:
             return np.array([0, len(self.tokens)])
         return self.index.find_document_boundaries(start, stop)
+
+    def mark_document_starts(self, positions: slice) -> np.ndarray:
+        """The first token counts as a start, because a window joins unrelated ranges."""
+        boundaries = (
+            self.find_document_boundaries(positions.start, positions.stop) - positions.start
+        )
+        is_start = np.zeros(positions.stop - positions.start, bool)
+        is_start[boundaries[boundaries < len(is_start)].clip(0)] = True
+        return is_start
 
 
 @dataclass(frozen=True)
@@ -146,6 +166,11 @@ def open_sources(config: RunConfig, text_token_files: TextTokenFiles) -> list[So
     for item in sources:
         for shard in item.shards:
             _check_shard(shard, config.model.vocabulary_size)
+            if config.data.mask_documents and shard.index is None:
+                raise DataError(
+                    f"data.mask_documents = true, but {shard.name} has no document boundaries. Use "
+                    "text, or token files with an .idx as `stagewise prepare-data` writes them."
+                )
     return sources
 
 
@@ -156,6 +181,11 @@ def load_text_tokenizer(config: RunConfig) -> Tokenizer:
 def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:
     """Raises `DataError` unless every token ID is in `range(vocabulary_size)`."""
     for token_id in (int(tokens.max(initial=0)), int(tokens.min(initial=0))):
+        if 0 <= token_id - UNCOUNTED_FLAG < vocabulary_size:
+            raise DataError(
+                f"{shard_name} contains token ID {token_id}. If `prepare-data --format chat` wrote "
+                "it, copy its .meta.json to the same directory."
+            )
         if not 0 <= token_id < vocabulary_size:
             raise DataError(
                 f"{shard_name} contains token ID {token_id}, but model.vocabulary_size = "
@@ -191,7 +221,7 @@ def _select_token_files(path: str, files: list[Path]) -> list[Path]:
 
 
 def _check_shard(shard: Shard, vocabulary_size: int) -> None:
-    check_token_range(shard.tokens[:STARTUP_CHECK_TOKEN_COUNT], shard.name, vocabulary_size)
+    shard.check_range(slice(STARTUP_CHECK_TOKEN_COUNT), vocabulary_size)
     for suffix, companion in ((".idx", shard.index), (".meta.json", shard.metadata)):
         if companion and companion.token_count != len(shard.tokens):
             raise DataError(

@@ -162,7 +162,7 @@ class HuggingFaceTokenizer:
         end_token: str | int | None,
         parse_special_tokens: bool,
     ) -> None:
-        self.name = location
+        self.name, self.parses_special_tokens = location, parse_special_tokens
         self._tokenizer = _open_tokenizer_file(location)
         # A stored truncation length would silently discard the rest of each document.
         self._tokenizer.no_truncation()
@@ -216,22 +216,17 @@ class HuggingFaceTokenizer:
                 return index
         return None
 
+    def copy_definition(self) -> Any:
+        """Returns a `tokenizers.Tokenizer` that parses special tokens."""
+        return self._tokenizer.from_str(self._tokenizer.to_str())
+
     def get_files(self, end_token_ids: Sequence[int] = ()) -> dict[str, bytes]:
-        names = (TOKENIZER_FILE_NAME, *COMPANION_FILE_NAMES)
-        paths = {name: find_metadata_file(self.name, name) for name in names}
-        directory = Path(str(paths[TOKENIZER_FILE_NAME])).parent
-        for template in sorted(directory.glob(CHAT_TEMPLATE_PATTERN)):
-            paths[template.relative_to(directory).as_posix()] = template
-        files = {
-            name: path.read_text(encoding="utf-8-sig").encode()
-            for name, path in paths.items()
-            if path is not None
-        }
+        files = self._read_files()
         settings = read_model_json(self.name, "tokenizer_config.json") or {}
         # A model's own class, or one of these keys, replaces parts of `tokenizer.json` at loading.
         settings = {key: value for key, value in settings.items() if key not in OVERRIDING_KEYS}
         settings["tokenizer_class"] = "PreTrainedTokenizerFast"
-        special_tokens = self._find_special_tokens(files)
+        special_tokens = dict(self.load_with_transformers().special_tokens_map)
         # A special token would shadow the character that spells byte 0 in the byte vocabulary.
         if self.fingerprint != BYTES_NAME:
             special_tokens.setdefault("eos_token", self._tokenizer.id_to_token(self.end_token_id))
@@ -246,25 +241,36 @@ class HuggingFaceTokenizer:
     def _encode_text(self, text: str) -> list[int]:
         return self._encoder.encode(text, add_special_tokens=False).ids
 
-    def _find_special_tokens(self, files: dict[str, bytes]) -> dict[str, Any]:
+    def _read_files(self) -> dict[str, bytes]:
+        names = (TOKENIZER_FILE_NAME, *COMPANION_FILE_NAMES)
+        paths = {name: find_metadata_file(self.name, name) for name in names}
+        directory = Path(str(paths[TOKENIZER_FILE_NAME])).parent
+        for template in sorted(directory.glob(CHAT_TEMPLATE_PATTERN)):
+            paths[template.relative_to(directory).as_posix()] = template
+        return {
+            name: path.read_text(encoding="utf-8-sig").encode()
+            for name, path in paths.items()
+            if path is not None
+        }
+
+    def load_with_transformers(self) -> Any:
         """Includes the defaults that `transformers` infers from the original's `model_type`."""
         import transformers
 
         with tempfile.TemporaryDirectory() as directory:
-            for name, content in files.items():
+            for name, content in self._read_files().items():
                 replace_file(Path(directory, name), content, is_durable=False)
             with contextlib.suppress(HubUnreachableError):
                 if model_settings := read_model_json(self.name, "config.json"):
                     Path(directory, "config.json").write_text(json.dumps(model_settings))
             try:
-                loaded = transformers.AutoTokenizer.from_pretrained(
+                return transformers.AutoTokenizer.from_pretrained(
                     directory, trust_remote_code=False
                 )
             except Exception as error:  # The library's errors have no common base class.
                 raise DataError(
                     f"transformers cannot load the tokenizer {self.name}: {error}"
                 ) from error
-        return dict(loaded.special_tokens_map)
 
     def _find_end_token(self, end_token: str | int | None, appended_ids: list[int]) -> int:
         if isinstance(end_token, int):

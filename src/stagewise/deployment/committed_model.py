@@ -46,6 +46,7 @@ from stagewise.deployment.weight_sources import (
 )
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
+from stagewise.model.labels import compute_loss_divisor
 from stagewise.model.layout import create_layout
 from stagewise.model.metadata import write_checkpoint_metadata
 from stagewise.model.reference import VALIDATION_BATCH_TOKENS, run_stage
@@ -129,7 +130,9 @@ class CommittedModel:
                 inputs, labels = outputs[index].to(device), batch[:, 1:].to(device)
                 outputs[index] = run_stage(layout, parameters, inputs, labels).cpu()
             del parameters  # Frees this stage before the next one is loaded.
-        loss = (torch.cat(outputs).mean(1) * counts).sum().item() / len(tokens)
+        loss = (torch.cat(outputs).mean(1) * counts).sum().item() / compute_loss_divisor(
+            tokens[:, 1:]
+        )
         if not math.isfinite(loss):
             raise DeploymentError(
                 f"the validation loss after {self.step:,} steps is {loss}: the training has "

@@ -24,6 +24,8 @@ class AttentionPlan:
     cosines: Array
     """[token_count, head_size / 2], in multiples of 2**-24, as are `sines`."""
     sines: Array
+    document_starts: Array | None = None
+    """int32 [sequences, token_count]: the first position to which each token attends."""
 
 
 class Backend(Hashable, Protocol):
@@ -133,7 +135,10 @@ class Backend(Hashable, Protocol):
     def compute_logit_gradient(
         self, logits: Array, labels: Array, first_label: int, statistics: Array, scale: float
     ) -> Array:
-        """Return the gradient of `scale` times the sum of the losses, for these columns."""
+        """Return the gradient of `scale` times the sum of the losses, for these columns.
+
+        The row of a negative label is zero.
+        """
 
     def split_magnitudes(self, values: Array, threshold: float) -> tuple[Array, Array]:
         """Return the values whose magnitude is below `threshold`, and the others, among zeros."""

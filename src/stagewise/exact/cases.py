@@ -6,7 +6,8 @@ Operands are built from the bits of a hash, so they are the same on every platfo
 import hashlib
 import math
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 import torch
@@ -165,13 +166,20 @@ def _run_norm(backend: Backend, case: Case, operands: _Operands) -> Iterator[Res
         yield operands.read_total("gain total", total)
 
 
-def _run_attention(backend: Backend, case: Case, operands: _Operands) -> Iterator[Result]:
+def _run_attention(
+    backend: Backend, case: Case, operands: _Operands, is_masked: bool = False
+) -> Iterator[Result]:
     levels = operands.draw_integers(1 << 25, 2, case.token_count, case.head_size // 2) - (1 << 24)
     levels[0, 0], levels[1, 0] = 1 << 24, 0
     cosines, sines = map(operands.import_array, (levels * 2.0**-24).astype(np.float32))
     plan = AttentionPlan(
         case.token_count, case.head_count, case.key_value_head_count, case.head_size, cosines, sines
     )
+    if is_masked:
+        shape = (case.sequence_count, case.token_count)
+        is_start = operands.draw_integers(case.token_count, *shape) < 2
+        starts = np.maximum.accumulate(is_start * np.arange(case.token_count, dtype=np.int32), 1)
+        plan = replace(plan, document_starts=operands.import_array(starts))
     width = (case.head_count + 2 * case.key_value_head_count) * case.head_size
     saved: list[Array] = []
     result = backend.run_attention_forward(operands.draw_rows(width), plan, saved)
@@ -187,7 +195,9 @@ def _run_swiglu(backend: Backend, case: Case, operands: _Operands) -> Iterator[R
     yield operands.read_rows("backward", backend.run_swiglu_backward(gradient, gate_up), forward)
 
 
-def _run_loss(backend: Backend, case: Case, operands: _Operands) -> Iterator[Result]:
+def _run_loss(
+    backend: Backend, case: Case, operands: _Operands, is_masked: bool = False
+) -> Iterator[Result]:
     hidden, labels = operands.draw_rows(8), operands.draw_ids(case.output_size + case.input_size)
     chunks, statistics = [], None
     for first_label, size in ((0, case.output_size), (case.output_size, case.input_size)):
@@ -195,7 +205,10 @@ def _run_loss(backend: Backend, case: Case, operands: _Operands) -> Iterator[Res
         chunks.append((backend.run_linear_forward(hidden, head), labels, first_label))
         statistics = backend.accumulate_softmax(*chunks[-1], statistics)
     yield (forward := operands.read_rows("losses", backend.compute_losses(statistics)))
-    for index, chunk in enumerate(chunks):
+    if is_masked:
+        labels = labels | -operands.draw_ids(2)
+    for index, (logits, _, first_label) in enumerate(chunks):
+        chunk = logits, labels, first_label
         gradient = backend.compute_logit_gradient(*chunk, statistics, 1 / case.token_count)
         yield operands.read_rows(f"gradient {index}", gradient, forward)
     for part in backend.split_magnitudes(gradient, 2.0**-10):
@@ -211,6 +224,8 @@ OPERATIONS: dict[str, Callable[[Backend, Case, _Operands], Iterator[Result]]] = 
     "attention": _run_attention,
     "swiglu": _run_swiglu,
     "loss": _run_loss,
+    "masked_attention": partial(_run_attention, is_masked=True),
+    "masked_loss": partial(_run_loss, is_masked=True),
 }
 
 

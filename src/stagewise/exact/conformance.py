@@ -23,6 +23,8 @@ DIGESTS = {
     "swiglu": "d1a3329ff9d2ff447661a6e3923be518",
     "loss": "cc6320d8770de3da9e9edfc057c702e3",
     "columns": "280be200bdae941c635c926c0cb07471",
+    "masked_attention": "b65cc3336df347e950305984f5c0a26d",
+    "masked_loss": "c7080e7d6e4fcda8c226231876cc1898",
 }
 """Of `KERNEL_VERSION`."""
 

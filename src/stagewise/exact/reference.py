@@ -208,6 +208,7 @@ class ReferenceBackend:
         exponentials = compute_exp2((logits - peaks) * LOG2_E)
         is_label = _mark_labels(logits, labels, first_label)
         factors = compute_reciprocal(_sum_exponentials(statistics)) * scale
+        factors.masked_fill_(labels < 0, 0.0)
         return torch.where(is_label, 0.0 - other_sums, exponentials) * factors[:, None]
 
     def split_magnitudes(self, values: Tensor, threshold: float) -> tuple[Tensor, Tensor]:

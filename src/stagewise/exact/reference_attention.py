@@ -80,6 +80,11 @@ def _iterate_softmax(
     for index, block in enumerate(queries.split(1, BLOCK_AXIS)):
         scores = multiply_quantized(quantize_rows(block), _select_first_blocks(key_rows, index + 1))
         scores[..., index, :, :].masked_fill_(is_masked, -torch.inf)
+        if plan.document_starts is not None:
+            starts = plan.document_starts[:, index * size :][:, :size]
+            starts = functional.pad(starts, (0, size - starts.shape[1])).view(-1, 1, 1, 1, size, 1)
+            positions = torch.arange((index + 1) * size, device=keys.device).view(-1, 1, size)
+            scores.masked_fill_(positions < starts, -torch.inf)
         scores -= scores.amax((BLOCK_AXIS, -1), keepdim=True)
         exponentials = compute_exp2(scores.mul_(compute_score_factors(plan)[1]))
         levels = (exponentials * 2.0**SUM_BITS).round_().int()

@@ -37,6 +37,8 @@ class PassContext:
     saved: list[Array]
     """The forward pass appends what the backward pass pops."""
     labels: Array | None = None
+    counted_labels: Array | None = None
+    """`labels`, with -1 for each token that the loss omits."""
     totals: Mapping[str, Array] | None = None
     """The weight gradient, to which the backward pass adds."""
     deferred: list[tuple[Weight, Sequence[Array]]] | None = None
@@ -267,7 +269,10 @@ class ResidualBranch(Block):
 
 
 class HeadLoss(Block):
-    """The head and the token losses. The backward pass is that of each microbatch's mean loss."""
+    """The head and the losses of all tokens.
+
+    The backward pass differentiates the sum of the counted ones, divided by `token_count`.
+    """
 
     def __init__(self, head: Parameter, token_count: int) -> None:
         rows = range(head.shape[0])
@@ -286,7 +291,7 @@ class HeadLoss(Block):
             statistics = backend.accumulate_softmax(logits, labels, chunk.rows.start, statistics)
             if self._saves_logits(chunk):
                 context.saved.append(logits)
-        context.saved += (labels, statistics, inputs)
+        context.saved += (context.counted_labels, statistics, inputs)
         return backend.compute_losses(statistics)
 
     def run_backward(self, context: PassContext, gradient: None) -> Array:

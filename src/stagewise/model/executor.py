@@ -11,6 +11,7 @@ once more only for the final keys that are not a prefix of that sum.
 """
 
 import copy
+import functools
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple, Self
@@ -20,6 +21,7 @@ import torch
 from torch import Tensor
 
 from stagewise.exact.selection import select_backend
+from stagewise.model.labels import TOKEN_ID_MASK
 from stagewise.model.layout import StageLayout
 from stagewise.model.memory import MAX_SAVED_BYTES, estimate_saved_bytes
 from stagewise.model.offloaded_sum import OffloadedSum
@@ -103,6 +105,7 @@ class StageExecutor:
         self._forward_arguments = TensorStore("forward", torch.cat)
         self._backward_arguments = TensorStore("backward", torch.cat)
         self._non_finite_forward_keys, self._non_finite_backward_keys = set[int](), set[int]()
+        self._has_flags = False
         self.sums_in_backward_pass = True
         """If false, `run_backward` needs no memory for a sum, and a later sum repeats it."""
         self.discard_partial_sum()
@@ -139,13 +142,17 @@ class StageExecutor:
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         """Return activations [batch, tokens, hidden], or losses [batch, tokens] at the last stage.
 
-        `inputs` are activations, or token ids [batch, tokens] at the first stage.
+        `inputs` are activations, or token ids [batch, tokens] at the first stage. `labels` may have
+        the flags of `model.labels`. Only the last stage requires them, and uses their IDs.
         """
         weights = self._get_weights()
         check_inputs = self._check_token_ids if self.layout.is_first else self._check_rows
         arguments = [check_inputs("inputs", inputs, keys)]
-        if self.layout.is_last:
-            arguments.append(self._check_token_ids("labels", labels, keys))
+        if self.layout.is_last or labels is not None:
+            arguments.append(self._check_token_ids("labels", labels, keys, TOKEN_ID_MASK))
+            self._has_flags |= bool(arguments[1].numpy().max() & ~TOKEN_ID_MASK)
+        else:  # A repeated pass may batch these keys with others that have labels.
+            arguments.append(_create_empty_labels(len(keys), self.layout.model.sequence_length))
         self._outdate_partial_sum(keys)
         self._latest_forward.clear()
         self._forward_arguments.save_tensors(keys, arguments)
@@ -153,7 +160,7 @@ class StageExecutor:
         self._saved.discard_keys(keys)
         self._saved_keys.difference_update(keys)
         if len(self._saved_keys) + len(keys) <= self.max_saved_count:
-            parts = [self._saved.run_forward(weights, keys, *arguments)]
+            parts = [self._saved.run_forward(weights, keys, *arguments, has_flags=self._has_flags)]
             self._saved_keys.update(keys)
         else:
             ranges = self._partition_keys(keys, len(keys))
@@ -247,7 +254,8 @@ class StageExecutor:
         self._latest_forward.clear()
         passes = StagePasses(self.layout, self.backend)
         arguments = self._forward_arguments.gather_tensors(keys)
-        return passes, passes.run_forward(self._get_weights(), keys, *arguments)
+        weights = self._get_weights()
+        return passes, passes.run_forward(weights, keys, *arguments, has_flags=self._has_flags)
 
     def _run_unsaved_forward(self, keys: Sequence[int]) -> Tensor:
         self._latest_forward[self._saved, *keys], outputs = self._repeat_forward(keys)
@@ -273,13 +281,20 @@ class StageExecutor:
         shape = (len(keys), model.sequence_length, model.hidden_size)
         return copy_to_host(_check_shape(name, tensor, shape)).float()
 
-    def _check_token_ids(self, name: str, tensor: Tensor | None, keys: Sequence[int]) -> Tensor:
+    def _check_token_ids(
+        self, name: str, tensor: Tensor | None, keys: Sequence[int], mask: int = -1
+    ) -> Tensor:
         model = self.layout.model
         shape = (len(keys), model.sequence_length)
         token_ids = copy_to_host(_check_shape(name, tensor, shape)).long()
-        if token_ids.numpy().view(np.uint64).max() >= model.vocabulary_size:
+        if (token_ids.numpy() & mask).view(np.uint64).max() >= model.vocabulary_size:
             raise ValueError(f"{name} must be token ids in [0, {model.vocabulary_size})")
         return token_ids
+
+
+@functools.lru_cache
+def _create_empty_labels(*shape: int) -> Tensor:
+    return torch.zeros(shape, dtype=torch.int64)
 
 
 def _check_shape(name: str, tensor: Tensor | None, shape: tuple[int, ...]) -> Tensor:

@@ -6,15 +6,22 @@ Saved tensors are plain rows, so the passes can batch their keys differently.
 import functools
 import itertools
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Protocol
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from stagewise.exact.backend import Array, AttentionPlan, Backend, PreparedMatrix
 from stagewise.exact.primitives import flush_small, sum_rows
 from stagewise.model.blocks import PassContext, Weight
+from stagewise.model.labels import (
+    DOCUMENT_START_FLAG,
+    find_document_starts,
+    get_token_ids,
+    mark_counted,
+)
 from stagewise.model.layout import StageLayout
 from stagewise.model.parameters import Role
 from stagewise.model.rotary import (
@@ -89,6 +96,7 @@ class StagePasses:
         self._activations = TensorStore("forward", backend.concatenate_rows)
         self._gradient_operands = TensorStore("backward", backend.concatenate_rows)
         self._operand_counts: list[tuple[Weight, int]] = []
+        self._flagged_labels: dict[int, np.ndarray] = {}
 
     def run_forward(
         self,
@@ -96,13 +104,17 @@ class StagePasses:
         keys: Sequence[int],
         inputs: Tensor,
         labels: Tensor | None = None,
+        *,
+        has_flags: bool = False,
     ) -> Tensor:
+        self.discard_keys(keys)
         context = PassContext(self._backend, self._attention_plan, weights.values, len(keys), [])
-        if labels is not None:
-            context.labels = self._import_rows(labels)
+        if labels is not None and has_flags:
+            self._apply_flags(context, keys, labels)
+        elif labels is not None and self._layout.is_last:
+            context.labels = context.counted_labels = self._import_rows(labels)
         outputs = self._layout.block.run_forward(context, self._import_rows(inputs))
         self._activations.save_tensors(keys, context.saved)
-        self._gradient_operands.discard_keys(keys)
         return self._export_rows(outputs, len(keys))
 
     def run_backward(
@@ -116,7 +128,9 @@ class StagePasses:
     ) -> Tensor | None:
         """If `is_final`, free the saved tensors. Any `flat_total` then gets the weight gradient."""
         saved = list(self._activations.gather_tensors(keys))
-        context = PassContext(self._backend, self._attention_plan, weights.values, len(keys), saved)
+        context = PassContext(
+            self._backend, self._select_plan(keys), weights.values, len(keys), saved
+        )
         if flat_total is not None:
             context.totals = self._split_total(flat_total)
         if is_final:
@@ -140,6 +154,26 @@ class StagePasses:
     def discard_keys(self, keys: Sequence[int]) -> None:
         self._activations.discard_keys(keys)
         self._gradient_operands.discard_keys(keys)
+        for key in keys:
+            self._flagged_labels.pop(key, None)
+
+    def _apply_flags(self, context: PassContext, keys: Sequence[int], labels: Tensor) -> None:
+        self._flagged_labels.update(zip(keys, labels.numpy(), strict=True))
+        context.attention_plan = self._select_plan(keys)
+        if self._layout.is_last:
+            token_ids = get_token_ids(labels)
+            context.labels = self._import_rows(token_ids)
+            context.counted_labels = self._import_rows(token_ids.where(mark_counted(labels), -1))
+
+    def _select_plan(self, keys: Sequence[int]) -> AttentionPlan:
+        if not self._flagged_labels:
+            return self._attention_plan
+        no_flags = np.zeros(self._layout.model.sequence_length, np.int64)
+        labels = np.stack([self._flagged_labels.get(key, no_flags) for key in keys])
+        if (starts := find_document_starts(labels)) is None:
+            return self._attention_plan
+        array = self._backend.import_tensor(torch.from_numpy(starts))
+        return replace(self._attention_plan, document_starts=array)
 
     def _split_total(self, flat_total: Tensor) -> dict[str, Array]:
         views = self._layout.split_weights(self._backend.import_tensor(flat_total))

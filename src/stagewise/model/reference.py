@@ -13,6 +13,12 @@ from torch.nn import functional
 
 from stagewise.config import ModelConfig
 from stagewise.exact.reference import MIN_UNIT_ENERGY
+from stagewise.model.labels import (
+    compute_loss_divisor,
+    find_document_starts,
+    get_token_ids,
+    mark_counted,
+)
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME
 from stagewise.model.rotary import compute_attention_factor, compute_rotary_angles
@@ -23,15 +29,21 @@ VALIDATION_BATCH_TOKENS = 2048
 def run_stage(
     layout: StageLayout, parameters: Mapping[str, Tensor], inputs: Tensor, labels: Tensor | None
 ) -> Tensor:
-    """Return the stage's activations [batch, tokens, hidden], or losses [batch, tokens] if last."""
-    hidden = functional.embedding(inputs, parameters[EMBEDDING_NAME]) if layout.is_first else inputs
+    """Return the stage's activations [batch, tokens, hidden], or losses [batch, tokens] if last.
+
+    Tokens may have the flags of `model.labels`. The loss of an uncounted label is 0.
+    """
+    hidden = inputs
+    if layout.is_first:
+        hidden = functional.embedding(get_token_ids(inputs), parameters[EMBEDDING_NAME])
+    mask = None if labels is None else _create_attention_mask(labels)
     pair_angles = compute_rotary_angles(layout.model, layout.head_size, hidden.shape[1])
     angles = torch.from_numpy(pair_angles).repeat(1, 2)
     factor = compute_attention_factor(layout.model)
     cosines, sines = factor * angles.cos().to(hidden), factor * angles.sin().to(hidden)
     for layer_index in layout.layer_indices:
         prefix = f"model.layers.{layer_index}."
-        hidden = hidden + _run_attention(layout, parameters, prefix, hidden, cosines, sines)
+        hidden = hidden + _run_attention(layout, parameters, prefix, hidden, cosines, sines, mask)
         hidden = hidden + _run_mlp(layout, parameters, prefix, hidden)
     if not layout.is_last:
         return hidden
@@ -39,8 +51,18 @@ def run_stage(
         raise ValueError("labels are required at the last stage")
     normalized = _normalize_hidden(layout, hidden, parameters[FINAL_NORM_NAME])
     logits = functional.linear(normalized, parameters[HEAD_NAME])
-    losses = functional.cross_entropy(logits.flatten(0, 1), labels.flatten(), reduction="none")
-    return losses.view(labels.shape)
+    losses = functional.cross_entropy(
+        logits.flatten(0, 1), get_token_ids(labels).flatten(), reduction="none"
+    )
+    return losses.view(labels.shape) * mark_counted(labels)
+
+
+def _create_attention_mask(labels: Tensor) -> Tensor | None:
+    """Return [batch, 1, queries, keys], or None for plain causal attention."""
+    if (starts := find_document_starts(labels.cpu().long().numpy())) is None:
+        return None
+    documents = torch.from_numpy(starts).to(labels.device)[:, None]
+    return (documents[..., None] == documents[..., None, :]).tril()
 
 
 def compute_token_losses(
@@ -66,7 +88,7 @@ def compute_validation_loss(
     tokens = torch.tensor(samples, dtype=torch.int64, device=stage_weights[0].device)
     batches = tokens.split(max(1, VALIDATION_BATCH_TOKENS // tokens.shape[1]))
     losses = [compute_token_losses(model, stage_weights, batch).mean(1) for batch in batches]
-    return torch.cat(losses).mean().item()
+    return torch.cat(losses).sum().item() / compute_loss_divisor(samples[:, 1:])
 
 
 def _normalize_hidden(layout: StageLayout, hidden: Tensor, gain: Tensor) -> Tensor:
@@ -87,6 +109,7 @@ def _run_attention(
     hidden: Tensor,
     cosines: Tensor,
     sines: Tensor,
+    mask: Tensor | None,
 ) -> Tensor:
     gain = parameters[f"{prefix}input_layernorm.weight"]
     normalized = _normalize_layer_input(layout, hidden, gain)
@@ -107,7 +130,8 @@ def _run_attention(
         rotate_heads(project_heads("q")),
         rotate_heads(project_heads("k")),
         project_heads("v"),
-        is_causal=True,
+        attn_mask=mask,
+        is_causal=mask is None,
         enable_gqa=True,
     )
     output_weight = parameters[f"{prefix}self_attn.o_proj.weight"]

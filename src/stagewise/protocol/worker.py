@@ -247,7 +247,7 @@ class Forward(Message, Generic[Operand], frozen=True):
     microbatches: list[int]
     inputs: list[Operand]
     labels: list[bytes]
-    """Empty except at the last stage."""
+    """See `codecs.tokens.encode_labels`."""
     result_format: ResultFormat = ResultFormat.PAYLOAD
     oldest_attempt_number: int = 0
     """All earlier attempts have ended, and the worker releases them."""

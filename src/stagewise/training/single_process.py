@@ -13,6 +13,7 @@ from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
+from stagewise.model.labels import compute_loss_divisor
 from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_token_losses
 from stagewise.training.reference_optimizer import run_reference_step
@@ -45,7 +46,7 @@ class SingleProcessTrainer:
         samples, mean_loss = torch.tensor(batch, dtype=torch.int64), 0.0
         for part in samples.split(max(ACCUMULATION_TOKENS // samples.shape[1], 1)):
             token_losses = compute_token_losses(self._config.model, replicas, part)
-            loss = token_losses.mean(1).sum() / len(samples)
+            loss = token_losses.mean(1).sum() / compute_loss_divisor(batch[:, 1:])
             loss.backward()
             mean_loss += loss.item()
         torch.nn.utils.clip_grad_norm_(replicas, self._config.optimizer.max_gradient_norm)

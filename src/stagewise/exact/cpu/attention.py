@@ -123,9 +123,17 @@ def _rotate_head(
 
 
 @compile_helper
-def _exponentiate_scores(scores: Matrix, first_query: int, factor: float) -> Vector:
-    """Replace a strip of scores with their exponentials, and return the inverse sums."""
+def _exponentiate_scores(scores: Matrix, first_query: int, factor: float, starts: Matrix) -> Vector:
+    """Replace a strip of scores with their exponentials, and return the inverse sums.
+
+    `starts` is the sequence's row of `document_starts`, or has no columns.
+    """
     queries, peaks = get_lane_indices() + first_query, broadcast_float(-np.inf)
+    if starts.column_count:
+        first_keys = load_masked(starts, 0, first_query)
+        for key in range(scores.row_count):
+            values = select_if_less(key, first_keys, -np.inf, load_vector(scores, key, 0))
+            store_vector(scores, key, 0, values)
     for key in range(first_query, scores.row_count):
         store_vector(
             scores, key, 0, select_if_less(queries, key, -np.inf, load_vector(scores, key, 0))
@@ -195,7 +203,7 @@ def _add_over_queries(total: Matrix, weights: Matrix, block: Matrix, workspace: 
 
 
 @compile_kernel(inline="always")
-def _run_head_forward(output: Matrix, factor: float, workspace: _Workspace) -> None:
+def _run_head_forward(output: Matrix, factor: float, starts: Matrix, workspace: _Workspace) -> None:
     size = output.column_count
     for query in range(0, output.row_count, LANE_COUNT):
         scores = slice_columns(
@@ -205,7 +213,7 @@ def _run_head_forward(output: Matrix, factor: float, workspace: _Workspace) -> N
         )
         queries = slice_rows(workspace.query_rows, query // LANE_COUNT, 1)
         multiply_block(scores, workspace.key_rows, queries, size, False, workspace.sums)
-        store_vector(workspace.strip, 0, 0, _exponentiate_scores(scores, query, factor))
+        store_vector(workspace.strip, 0, 0, _exponentiate_scores(scores, query, factor, starts))
         rows = slice_rows(output, query, LANE_COUNT)
         _sum_over_keys(rows, scores, workspace)
         for column in range(0, size, LANE_COUNT):
@@ -216,7 +224,7 @@ def _run_head_forward(output: Matrix, factor: float, workspace: _Workspace) -> N
 
 @compile_kernel(inline="always")
 def _run_head_backward(
-    output: Matrix, gradient: Matrix, factor: float, workspace: _Workspace
+    output: Matrix, gradient: Matrix, factor: float, starts: Matrix, workspace: _Workspace
 ) -> None:
     """Write the gradient of the rotated queries to `output`, and the others to `workspace`."""
     token_count, size = output.row_count, output.column_count
@@ -241,7 +249,7 @@ def _run_head_backward(
             right = slice_rows(workspace.gradient_rows, panel, 1)
             multiply_block(gradients, workspace.value_rows, right, size, False, workspace.sums)
             _differentiate_softmax(
-                gradients, scores, _exponentiate_scores(scores, query, factor), stop
+                gradients, scores, _exponentiate_scores(scores, query, factor, starts), stop
             )
             _sum_over_keys(slice_rows(output, query, LANE_COUNT), gradients, workspace)
         for total, weights, rows in (
@@ -257,6 +265,7 @@ def run_attention(
     output: np.ndarray,
     projected: np.ndarray,
     gradient: np.ndarray,
+    document_starts: np.ndarray,
     cosine_table: np.ndarray,
     sine_table: np.ndarray,
     head_count: int,
@@ -280,6 +289,7 @@ def run_attention(
         inputs = slice_rows(view_array(projected), first_row, token_count)
         gradients = slice_rows(view_array(gradient), first_row, token_count)
         outputs = slice_rows(view_array(output), first_row, token_count)
+        starts = slice_rows(view_array(document_starts), index // key_head_count, 1)
         key_column = (head_count + key_head) * size
         value_column = key_column + key_head_count * size
         values = slice_columns(inputs, value_column, size)
@@ -299,13 +309,17 @@ def run_attention(
             quantize_rows(workspace.query_rows, rotated, strip)
             if is_backward:
                 _run_head_backward(
-                    result, slice_columns(gradients, column, size), exponent_factor, workspace
+                    result,
+                    slice_columns(gradients, column, size),
+                    exponent_factor,
+                    starts,
+                    workspace,
                 )
                 _rotate_head(result, result, cosines, sines, -1.0, score_factor)
                 _copy_head(key_total, workspace.key_gradient, member > 0)
                 _copy_head(value_total, workspace.value_gradient, member > 0)
             else:
-                _run_head_forward(result, exponent_factor, workspace)
+                _run_head_forward(result, exponent_factor, starts, workspace)
         if is_backward:
             _rotate_head(key_total, key_total, cosines, sines, -1.0, score_factor)
     keep_alive(buffers)

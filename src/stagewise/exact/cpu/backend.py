@@ -288,7 +288,11 @@ def _run_attention(
         allocate_matrix(len(projected), output_size),
         sequence_count * plan.key_value_head_count,
     )
-    constants = (plan.cosines, plan.sines, plan.head_count, plan.key_value_head_count)
+    starts = _NO_ROWS
+    if plan.document_starts is not None:
+        starts = plan.document_starts.astype(np.float32)
+        _check_shape("document_starts", starts, sequence_count, plan.token_count)
+    constants = (starts, plan.cosines, plan.sines, plan.head_count, plan.key_value_head_count)
     kernel = partial(
         run_attention, output, projected, gradient, *constants, *compute_score_factors(plan)
     )

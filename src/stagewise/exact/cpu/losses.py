@@ -87,6 +87,8 @@ def differentiate_logits(
     row_count, width = logits.shape
     for row in range(row_count):
         peak, factor = statistics[row, _PEAK], statistics[row, _INVERSE_SUM] * np.float32(scale)
+        if labels[row] < 0:
+            factor = np.float32(0)
         for column in range(0, width, LANE_COUNT):
             exponentials = compute_exp2(
                 (load_masked(view_array(logits), row, column) - peak) * LOG2_E

@@ -88,7 +88,7 @@ class Attention:
             kernel,
             (self._block_count, self._plan.head_count),
             result,
-            *(*arguments, self._plan.token_count, self._group_size),
+            *(*arguments, self._plan.document_starts, self._plan.token_count, self._group_size),
             WIDTH=self._width,
             **constants,
             **TILE_OPTIONS,

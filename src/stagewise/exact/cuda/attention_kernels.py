@@ -153,9 +153,20 @@ def _load_block(
 
 @triton.jit
 def _mask_scores(
-    scores: Tile, query_index: Scalar, key_index: Scalar, KEY_AXIS: tl.constexpr
+    scores: Tile,
+    document_starts: Pointer,
+    token_count: Scalar,
+    query_index: Scalar,
+    key_index: Scalar,
+    KEY_AXIS: tl.constexpr,
 ) -> Tile:
     offsets = tl.arange(0, BLOCK_SIZE)
+    if document_starts is not None:
+        queries = offsets + query_index * BLOCK_SIZE
+        pointers = document_starts + _get_position(token_count)[0] * token_count + queries
+        starts = tl.expand_dims(tl.load(pointers, queries < token_count, 0), KEY_AXIS)
+        keys = tl.expand_dims(offsets + key_index * BLOCK_SIZE, 1 - KEY_AXIS)
+        scores = tl.where(keys < starts, float("-inf"), scores)
     distances = tl.expand_dims(offsets, 1 - KEY_AXIS) - tl.expand_dims(offsets, KEY_AXIS)
     return tl.where(distances > (query_index - key_index) * BLOCK_SIZE, float("-inf"), scores)
 
@@ -168,6 +179,7 @@ def run_forward(
     all_peaks: Pointer,
     all_inverse_sums: Pointer,
     exp2_factor: Scalar,
+    document_starts: Pointer,
     token_count: Scalar,
     group_size: Scalar,
     HEAD_SIZE: tl.constexpr,
@@ -180,13 +192,17 @@ def run_forward(
     peaks = tl.full((BLOCK_SIZE,), float("-inf"), tl.float32)
     for key_index in range(index + 1):
         keys = _load_block(rows, first_key + key_index, BLOCK_SIZE, WIDTH)
-        scores = _mask_scores(multiply_tiles(queries, keys), index, key_index, 1)
+        scores = _mask_scores(
+            multiply_tiles(queries, keys), document_starts, token_count, index, key_index, 1
+        )
         peaks = tl.maximum(peaks, tl.max(scores, 1))
     sums = tl.zeros((BLOCK_SIZE,), tl.int64)
     total = tl.zeros((BLOCK_SIZE, WIDTH), tl.float32)
     for key_index in range(index + 1):
         keys = _load_block(rows, first_key + key_index, BLOCK_SIZE, WIDTH)
-        scores = _mask_scores(multiply_tiles(queries, keys), index, key_index, 1)
+        scores = _mask_scores(
+            multiply_tiles(queries, keys), document_starts, token_count, index, key_index, 1
+        )
         exponentials = compute_exp2((scores - peaks[:, None]) * exp2_factor)
         sums += sum_rounded(exponentials * SUM_SCALE, 1)
         values = _load_block(value_columns, first_value + key_index, WIDTH, BLOCK_SIZE)
@@ -202,6 +218,7 @@ def run_forward(
 def _compute_probabilities(
     scores: Tile,
     softmax: tl.tuple,
+    document_starts: Pointer,
     token_count: Scalar,
     query_index: Scalar,
     key_index: Scalar,
@@ -212,7 +229,7 @@ def _compute_probabilities(
     is_token = tl.arange(0, BLOCK_SIZE) + query_index * BLOCK_SIZE < token_count
     peaks = tl.expand_dims(tl.load(all_peaks + offsets), KEY_AXIS)
     inverse_sums = tl.expand_dims(tl.load(all_inverse_sums + offsets, is_token, 0.0), KEY_AXIS)
-    scores = _mask_scores(scores, query_index, key_index, KEY_AXIS)
+    scores = _mask_scores(scores, document_starts, token_count, query_index, key_index, KEY_AXIS)
     return compute_exp2((scores - peaks) * exp2_factor) * inverse_sums
 
 
@@ -223,6 +240,7 @@ def compute_query_gradient(
     columns: LimbPointers,
     softmax: tl.tuple,
     all_means: Pointer,
+    document_starts: Pointer,
     token_count: Scalar,
     group_size: Scalar,
     WIDTH: tl.constexpr,
@@ -238,7 +256,13 @@ def compute_query_gradient(
         for key_index in range(index + 1):
             keys = _load_block(rows, first_key + key_index, BLOCK_SIZE, WIDTH)
             probabilities = _compute_probabilities(
-                multiply_tiles(queries, keys), softmax, token_count, index, key_index, 1
+                multiply_tiles(queries, keys),
+                softmax,
+                document_starts,
+                token_count,
+                index,
+                key_index,
+                1,
             )
             values = _load_block(rows, first_value + key_index, BLOCK_SIZE, WIDTH)
             probability_gradient = multiply_tiles(gradient, values)
@@ -259,6 +283,7 @@ def compute_key_or_value_gradient(
     columns: LimbPointers,
     softmax: tl.tuple,
     all_means: Pointer,
+    document_starts: Pointer,
     token_count: Scalar,
     group_size: Scalar,
     WIDTH: tl.constexpr,
@@ -273,7 +298,13 @@ def compute_key_or_value_gradient(
     for query_index in range(index, block_count):
         queries = _load_block(rows, first_query + query_index, BLOCK_SIZE, WIDTH)
         tile = _compute_probabilities(
-            multiply_tiles(keys, queries), softmax, token_count, query_index, index, 0
+            multiply_tiles(keys, queries),
+            softmax,
+            document_starts,
+            token_count,
+            query_index,
+            index,
+            0,
         )
         if all_means is not None:
             gradient = _load_block(rows, first_gradient + query_index, BLOCK_SIZE, WIDTH)

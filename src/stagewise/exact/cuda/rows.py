@@ -192,7 +192,8 @@ def compute_logit_gradient(
     start, columns, mask = _locate_row(width, SIZE)
     peak, other_sum, label_logit = _load_statistics(statistics)
     exponentials = compute_exp2((tl.load(logits + start + columns, mask) - peak) * LOG2_E)
-    is_label = columns == tl.load(labels + tl.program_id(0)) - first_label
+    label = tl.load(labels + tl.program_id(0))
     factor = compute_reciprocal(other_sum + compute_exp2((label_logit - peak) * LOG2_E)) * scale
-    values = tl.where(is_label, 0.0 - other_sum, exponentials) * factor
+    values = tl.where(columns == label - first_label, 0.0 - other_sum, exponentials)
+    values *= tl.where(label < 0, 0.0, factor)
     tl.store(result + start + columns, values, mask)
