@@ -3,6 +3,7 @@
 import pytest
 
 from tests.cluster import invoke_command
+from tests.data.corpora import write_chat_token_file
 from tests.promises.recorded_cluster import (
     RecordedCluster,
     check_history,
@@ -30,6 +31,14 @@ def test_weights_match_a_single_process_at_each_depth(tmp_path, depth, optimizer
     assert max(step.commit.staleness for step in history.timeline.steps) == depth - 1
     check_single_process_equivalence(cluster, history)
     invoke_command("audit", tmp_path)
+
+
+def test_qwen_on_conversations_matches_a_single_process(tmp_path):
+    overrides = [f"data.sources={write_chat_token_file(tmp_path)}", "data.mask_documents=true"]
+    overrides += ["model.architecture=qwen3", "model.vocabulary_size=300"]
+    with RecordedCluster(tmp_path / "run", overrides=overrides, steps=8) as cluster:
+        cluster.wait_until_finished()
+    check_single_process_equivalence(cluster, check_history(cluster))
 
 
 @pytest.mark.parametrize("victim", ["verifier-1", "coordinator-0"])

@@ -3,6 +3,7 @@
 import pytest
 
 from stagewise.testing.harness.cases import GROSS_ATTACKS
+from tests.data.corpora import write_chat_token_file
 from tests.testing.harness_runs import (
     assert_evicted_without_damage,
     run_attacks,
@@ -38,3 +39,8 @@ def check_detection(*overrides):
 @pytest.mark.parametrize("variant", VARIANTS)
 def test_p4_doubled_results_are_evicted_at_every_stage(variant):
     check_detection(*VARIANTS[variant])
+
+
+def test_p4_doubled_results_are_evicted_on_conversations(tmp_path):
+    source = f"data.sources={write_chat_token_file(tmp_path)}"
+    check_detection(source, "data.mask_documents=true", "model.vocabulary_size=300")

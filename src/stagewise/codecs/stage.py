@@ -17,6 +17,7 @@ from stagewise.codecs.replica import ReplicaCodec
 from stagewise.codecs.residual import ResidualCodec
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.config import CompressionConfig
+from stagewise.model.labels import mark_counted
 from stagewise.model.layout import StageLayout
 
 
@@ -55,7 +56,16 @@ class StageCodecs:
         return self.hand_off.decode(payloads, self.device)
 
     def decode_labels(self, payloads: Sequence[bytes]) -> Tensor | None:
-        return self._decode_tokens(payloads) if self.layout.is_last else None
+        """Return them on the CPU. An earlier stage has labels only for `data.mask_documents`."""
+        if not any(payloads):
+            return None
+        no_flags = bytes(max(map(len, payloads)))
+        return torch.from_numpy(decode_tokens([payload or no_flags for payload in payloads]))
+
+    def decode_counted_losses(self, outputs: Sequence[bytes], labels: Sequence[bytes]) -> Tensor:
+        """Return each microbatch's sum over its counted tokens, divided by `sequence_length`."""
+        is_counted = torch.from_numpy(mark_counted(decode_tokens(labels)))
+        return (self.decode_outputs(outputs) * is_counted).mean(1)
 
     def encode_outputs(self, outputs: Tensor) -> list[bytes]:
         if self.layout.is_last:

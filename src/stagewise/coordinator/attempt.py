@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from stagewise.codecs.tokens import encode_tokens
+from stagewise.codecs.tokens import encode_inputs, encode_labels
 from stagewise.config import RunConfig
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.coordinator.seal import AttemptSeal
@@ -18,6 +18,7 @@ from stagewise.coordinator.strikes import StrikeRecorder
 from stagewise.coordinator.throughput import estimate_attempt_seconds
 from stagewise.coordinator.validation import create_validation
 from stagewise.data.sampler import Sampler
+from stagewise.model.labels import compute_loss_divisor
 from stagewise.protocol.records import (
     ROUTES_FORMAT_VERSION,
     AttemptId,
@@ -144,6 +145,7 @@ class Attempt:
                 samples = await self._read_samples()
         except TimeoutError as error:  # It ends the term, so that a standby leads.
             raise TimeoutError("a read of the training data has timed out") from error
+        self._labels, last_index = samples[:, 1:], self._stage_indices[-1]
         plans = [
             Plan(
                 self._id,
@@ -153,11 +155,9 @@ class Attempt:
                 sample_ids=self._sample_ids,
                 held_out_count=self.plan.held_out_count,
                 typical_uplink=self.plan.typical_uplink,
-                tokens=encode_tokens(samples[:, :-1])
-                if stage_index == self._stage_indices[0]
-                else [],
-                labels=encode_tokens(samples[:, 1:])
-                if stage_index == self._stage_indices[-1]
+                tokens=encode_inputs(samples) if stage_index == self._stage_indices[0] else [],
+                labels=encode_labels(samples, stage_index == last_index)
+                if stage_index == last_index or self._config.data.mask_documents
                 else [],
             )
             for stage_index in self._stage_indices
@@ -185,16 +185,16 @@ class Attempt:
 
     async def _prepare_step(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> Commit:
         """Have every stage store its next state. Return the record that would commit it."""
-        state, admitted_count = self._ledger.state, len(seal.routes)
-        gradient_norm = math.sqrt(sum(report.squared_norm for report in reports)) / admitted_count
-        loss = reports[-1].loss_sum / admitted_count
+        state, divisor = self._ledger.state, compute_loss_divisor(self._labels[seal.admitted])
+        gradient_norm = math.sqrt(sum(report.squared_norm for report in reports)) / divisor
+        loss = reports[-1].loss_sum / divisor
         if not math.isfinite(gradient_norm + loss):
             cause = f"the loss is {loss}, and the gradient norm {gradient_norm}"
             raise AttemptRefusedError(None, DIVERGENCE_PREFIX + cause)
         routes = self._encode_routes(seal)
         routes_id = create_blob_id(self._id.number, routes)
         requests = [
-            Prepare(self._id, index, state.length, gradient_norm, {})
+            Prepare(self._id, index, state.length, divisor, gradient_norm, {})
             for index in self._stage_indices
         ]
         requests[-1].attachments[routes_id] = routes
@@ -226,7 +226,8 @@ class Attempt:
         try:
             async with self._strikes.eviction_lock:
                 evictions = self._ledger.state.evictions
-                self.validation = create_validation(self.plan.weight_version, reports, evictions)
+                version = self.plan.weight_version
+                self.validation = create_validation(version, reports, evictions, self._labels)
                 await self._ledger.append(
                     msgspec.structs.replace(commit, validation=self.validation)
                 )

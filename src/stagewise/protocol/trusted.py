@@ -51,7 +51,7 @@ class Plan(StageMessage, frozen=True):
     tokens: list[bytes]
     """Input token IDs by microbatch. Empty except at the first stage."""
     labels: list[bytes]
-    """Target token IDs by microbatch. Empty except at the last stage."""
+    """The result of `encode_labels`. Empty at an earlier stage without `data.mask_documents`."""
     held_out_count: int = 0
     """The microbatches after those of `sample_ids`. They have only a forward pass."""
     typical_uplink: float | None = None
@@ -120,6 +120,8 @@ class Prepare(StageMessage, frozen=True):
 
     ledger_length: int
     """The verifier first waits for these records, which end all earlier attempts."""
+    gradient_divisor: float
+    """The result of `compute_loss_divisor` for the admitted microbatches."""
     gradient_norm: float
     """The norm of the mean gradient of the whole model."""
     attachments: dict[BlobId, bytes]

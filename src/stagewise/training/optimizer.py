@@ -42,7 +42,7 @@ class StepScalars(msgspec.Struct, frozen=True):
 
 
 def compute_scalars(
-    config: RunConfig, step: int, global_norm: float, microbatch_count: int
+    config: RunConfig, step: int, global_norm: float, microbatch_count: float
 ) -> StepScalars:
     """Return the coefficients of the zero-based `step`, for the sum of the microbatches."""
     optimizer = config.optimizer

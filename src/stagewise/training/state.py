@@ -97,7 +97,7 @@ def apply_gradient(
     config: RunConfig,
     gradient_sum: Tensor,
     global_norm: float,
-    microbatch_count: int = 1,
+    microbatch_count: float = 1,
 ) -> StateUpdate:
     """Run one optimizer step. `global_norm` is the norm of the mean gradients of all stages.
 

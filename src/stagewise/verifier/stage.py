@@ -110,7 +110,7 @@ class Stage:
         attempt.release_uploads()
         attempt.reduction.gradient_sum = None  # `apply_gradient` overwrites it.
         arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
-        update = await run_blocking(apply_gradient, *arguments, len(admitted))
+        update = await run_blocking(apply_gradient, *arguments, request.gradient_divisor)
         if divergence := await run_blocking(find_divergence, self.state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
         if any(map(self._detector.count_strikes, attempt.reduction.auditors.quorum.trusted_ids)):

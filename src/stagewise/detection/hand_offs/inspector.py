@@ -45,6 +45,7 @@ from stagewise.detection.hand_offs.rules import (
     select_thresholds,
 )
 from stagewise.detection.hand_offs.sketch import Sketcher, Tables, create_projection
+from stagewise.model.labels import get_token_ids, mark_counted
 from stagewise.model.layout import StageLayout
 
 MIN_ROUNDING_ENERGY = 1e-4
@@ -264,10 +265,11 @@ class Inspector:
         losses: np.ndarray,
         labels: np.ndarray,
     ) -> None:
+        labels, is_counted = get_token_ids(labels), mark_counted(labels)
         alignments, gradients = self.load_sketcher().compute_label_references(
             inputs, input_sketches, labels
         )
-        gradients *= (LOSS_RESOLUTION - np.expm1(-losses))[..., None]
+        gradients *= ((LOSS_RESOLUTION - np.expm1(-losses)) * is_counted)[..., None]
         features = measure_losses(input_sketches, alignments, losses, labels)
         _attach_features(observations, features)
         is_impossible = find_impossible_losses(

@@ -184,7 +184,7 @@ class Flow:
                     self._shares.blame_lowered_limits()
                     self.problem = NO_MEMORY_CAUSE
                     break
-                labels = self._plan.labels[index] if self._layout.is_last else b""
+                labels = self._plan.labels[index] if self._plan.labels else b""
                 link = self._shares.draw_link()
                 work_items[index] = WorkItem(index, payload, labels, link, is_held_out=is_held_out)
             self._dispatch_tasks(

@@ -226,6 +226,10 @@ class Reduction:
             sorted(held_out_ids),
         )
 
+    def _decode_losses(self, work_items: list[WorkItem]) -> Tensor:
+        outputs, labels = zip(*((work.output, work.labels) for work in work_items), strict=True)
+        return self._tasks.codecs.decode_counted_losses(outputs, labels)
+
     def _count_audits(self) -> Counter[int]:
         """The commit names every worker that it relies on, so that an eviction can refuse it."""
         counts = Counter[int]()
