@@ -17,7 +17,6 @@ from stagewise.exact.backend import Array, AttentionPlan, Backend, PreparedMatri
 from stagewise.exact.primitives import flush_small, sum_rows
 from stagewise.model.blocks import PassContext, Weight
 from stagewise.model.labels import (
-    DOCUMENT_START_FLAG,
     find_document_starts,
     get_token_ids,
     mark_counted,

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from stagewise.codecs.tokens import encode_tokens
+from stagewise.codecs.tokens import encode_inputs, encode_labels
 from stagewise.protocol.records import Refusal
 from stagewise.testing.history.events import Digest, ResultSent, compute_digest
 from stagewise.testing.history.history import History
@@ -152,8 +152,8 @@ def _check_paths(
 ) -> Iterator[str]:
     stages = [_index_honest_rows(history, stage_results) for stage_results in results]
     samples = history.get_samples(list(step.samples.values()))
-    tokens, labels = encode_tokens(samples[:, :-1]), encode_tokens(samples[:, 1:])
-    for index, *payloads in zip(step.samples, tokens, labels, strict=True):
+    operands = encode_inputs(samples), encode_labels(samples, False), encode_labels(samples, True)
+    for index, *payloads in zip(step.samples, *operands, strict=True):
         if (gap := _find_gap(stages, index, *map(compute_digest, payloads))) is not None:
             yield f"microbatch {index} of {step.commit.attempt} has no honest {gap}"
 
@@ -171,12 +171,12 @@ def _index_honest_rows(history: History, results: Sequence[ResultSent]) -> _Stag
 
 
 def _find_gap(
-    stages: Sequence[_StageRows], index: int, tokens: Digest, labels: Digest
+    stages: Sequence[_StageRows], index: int, tokens: Digest, boundaries: Digest, labels: Digest
 ) -> str | None:
     """Follow the digests forward and back. A redone task gives a stage several rows."""
     digests = {tokens}
     for stage_index, stage in enumerate(stages):
-        operands = labels if stage_index == len(stages) - 1 else _EMPTY_DIGEST
+        operands = labels if stage_index == len(stages) - 1 else boundaries
         rows = [
             row
             for row in stage["forward", index]

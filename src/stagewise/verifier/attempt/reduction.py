@@ -206,8 +206,7 @@ class Reduction:
         )
         losses = [0.0] * len(held_out)
         if held_out and codecs.layout.is_last:
-            outputs = [get_content(work.output) for work in held_out]
-            losses = codecs.decode_outputs(outputs).mean(1).tolist()
+            losses = self._decode_losses(held_out).tolist()
         squared_norm = loss_sum = 0.0
         if not rejected:
             self._known_losses.require_right_answer()
@@ -227,7 +226,8 @@ class Reduction:
         )
 
     def _decode_losses(self, work_items: list[WorkItem]) -> Tensor:
-        outputs, labels = zip(*((work.output, work.labels) for work in work_items), strict=True)
+        outputs = [get_content(work.output) for work in work_items]
+        labels = [work.labels for work in work_items]
         return self._tasks.codecs.decode_counted_losses(outputs, labels)
 
     def _count_audits(self) -> Counter[int]:
@@ -254,6 +254,5 @@ class Reduction:
         )
         total, loss_sum = sum_uploads(codecs.layout, decoders, factors), 0.0
         if codecs.layout.is_last:
-            outputs = [get_content(work.output) for work in self.admitted]
-            loss_sum = float(codecs.decode_outputs(outputs).mean(dim=1).sum())
+            loss_sum = float(self._decode_losses(self.admitted).sum())
         return total, compute_squared_norm(codecs.layout, total), loss_sum
