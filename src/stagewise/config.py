@@ -108,7 +108,19 @@ class CompressionConfig(Section, frozen=True, kw_only=True):
     commits more wrong uploads in the first steps. Use it where every stage has an honest majority.
     See journal/narrow-hand-offs.md."""
     weight_gradient: Literal[
-        "auto", "float32", "bfloat16", "int8", "int4", "int3", "int2", "int1", "int0.75", "int0.5"
+        "auto",
+        "float32",
+        "bfloat16",
+        "int8",
+        "int4",
+        "int3",
+        "int2.5",
+        "int2",
+        "int1.5",
+        "int1.25",
+        "int1",
+        "int0.75",
+        "int0.5",
     ] = "auto"
     """`auto` selects, for each worker, the most precise integer code that fits its uplink."""
     weights: Literal["float32", "int2", "int1", "int0.5"] = "int0.5"

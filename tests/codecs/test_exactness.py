@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 import torch
 
-from stagewise.codecs import conformance, gradient
+from stagewise.codecs import conformance
+from stagewise.codecs.codebooks import CODEBOOKS
 from stagewise.codecs.conformance import create_extreme_rows, find_codec_mismatch
 from stagewise.codecs.floats import CPU_DEVICE, FLOAT_TYPES, view_bytes
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
@@ -77,7 +78,7 @@ def test_each_codec_that_computes_has_a_known_hash():
 
 
 def test_mismatch_names_its_codec(monkeypatch):
-    monkeypatch.setitem(gradient.GAUSSIAN_STEPS, 4, 0.3353)
+    monkeypatch.setitem(CODEBOOKS, "int4", CODEBOOKS["int4"].clip(max=92))
     assert "weight_gradient = 'int4' on cpu" in find_codec_mismatch(CPU_DEVICE)
 
 

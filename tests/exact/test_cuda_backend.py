@@ -13,8 +13,8 @@ import pytest
 import torch
 
 from stagewise.codecs import gradient, replica
+from stagewise.codecs.codebooks import create_code_format
 from stagewise.codecs.conformance import create_extreme_rows
-from stagewise.codecs.quantizer import GAUSSIAN_STEPS, create_quantizer
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.codecs.rotation import create_rotation, expand_block_signs
 from stagewise.config import ModelConfig
@@ -70,16 +70,14 @@ def compare_in_interpreter(operation):
 
 def iterate_quantized_uploads(device):
     """Yield the codes and scales of the fused kernel, and those of the definition."""
-    from stagewise.codecs.quantizer_cuda import create_fused_quantizer
-
-    formats = [(128, 1, bit_count) for bit_count in GAUSSIAN_STEPS]
-    for seed, (size, *code_format) in enumerate([*formats, (128, 4, 3), (8, 1, 2), (72, 8, 4)]):
-        constants = create_quantizer(size, *code_format), create_rotation(size, seed)
+    formats = [("int8", 128), ("int0.5", 72), ("int1", 16), ("int1.25", 8), ("int3", 8)]
+    for seed, (name, size) in enumerate(formats):
+        constants = create_code_format(name, size), create_rotation(size, seed)
         blocks = create_extreme_rows(np.arange(48, 256), size)
         signs = expand_block_signs(constants[1], len(blocks), device)
         yield (
-            create_fused_quantizer(*constants, device)(blocks.to(device), signs),
-            gradient._select_block_quantizer(*constants, CPU)(blocks, signs.cpu()),
+            gradient.create_block_quantizer(*constants, device, True)(blocks.to(device), signs),
+            gradient.create_block_quantizer(*constants, CPU, False)(blocks, signs.cpu()),
         )
 
 

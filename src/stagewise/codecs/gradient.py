@@ -1,7 +1,7 @@
 """The encoding of a worker's weight gradient. All codecs are stateless and unbiased.
 
-An integer payload is the scales of `codecs.scales`, then the packed codes of `codecs.quantizer`.
-The gradient is padded with zeros to whole tiles.
+An integer payload is the scales of `codecs.scales`, then the packed codes of `codecs.quantizer` or
+`codecs.trellis`. The gradient is padded with zeros to whole tiles.
 """
 
 import functools
@@ -13,6 +13,7 @@ import torch
 from torch import Tensor
 
 from stagewise.codecs.blocks import compute_alignment
+from stagewise.codecs.codebooks import CodeFormat, create_code_format
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.float_encoder import encode_floats_with_kernel, encode_floats_with_torch
 from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, decode_floats, view_bytes
@@ -22,9 +23,9 @@ from stagewise.codecs.gradient_decoder import (
     create_integer_decoder,
 )
 from stagewise.codecs.quantizer import (
-    GAUSSIAN_STEPS,
-    Quantizer,
-    create_quantizer,
+    CODE_BITS,
+    GAUSSIAN_STEP,
+    MAX_CODE,
     pack_tiles,
     quantize_blocks,
 )
@@ -39,6 +40,7 @@ from stagewise.codecs.rotation import (
     expand_block_signs,
 )
 from stagewise.codecs.scales import MAX_SCALE, ScaleCodec
+from stagewise.codecs.trellis import requantize_levels
 from stagewise.exact.selection import supports_triton
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_bytes, allocate_floats
@@ -47,21 +49,24 @@ from stagewise.numerics.parallel import map_index_ranges
 from stagewise.protocol.parts import Buffer
 
 RELATIVE_ERRORS = {
-    "int0.5": 1.23,
-    "int0.75": 0.93,
-    "int1": 0.755,
-    "int2": 0.366,
-    "int3": 0.198,
-    "int4": 0.106,
+    "int0.5": 1.13,
+    "int0.75": 0.849,
+    "int1": 0.663,
+    "int1.25": 0.535,
+    "int1.5": 0.446,
+    "int2": 0.309,
+    "int2.5": 0.221,
+    "int3": 0.16,
+    "int4": 0.0794,
     "int8": 0.0092,
 }
 INTEGER_CODECS = tuple(RELATIVE_ERRORS)
 """In order of size. The number is the bits for each value, without the scales."""
-GROUP_SIZES = {"int0.5": 8, "int0.75": 4}
 UNALIGNED_BLOCK_SIZE = 16
 CPU_CHUNK_BLOCK_COUNT = 2 * SIGN_TILE_COUNT * TILE_BLOCK_COUNT
 ACCELERATOR_CHUNK_BLOCK_COUNT = 64 * CPU_CHUNK_BLOCK_COUNT
 """A CPU's chunk fits its cache. An accelerator's chunk amortizes the kernel launches."""
+_BlockFunction = Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]
 
 
 def select_gradient_block_size(layout: StageLayout) -> int:
@@ -70,15 +75,31 @@ def select_gradient_block_size(layout: StageLayout) -> int:
     return next((size for size in sizes if alignment % size == 0), UNALIGNED_BLOCK_SIZE)
 
 
-def _select_block_quantizer(
-    quantizer: Quantizer, rotation: Rotation, device: torch.device
-) -> Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]:
-    if supports_triton(device):
+def create_block_quantizer(
+    code_format: CodeFormat, rotation: Rotation, device: torch.device, is_fused: bool
+) -> _BlockFunction:
+    """Return the function from blocks and their signs to their codes and scales."""
+    quantize: _BlockFunction
+    if is_fused:
         from stagewise.codecs.quantizer_cuda import create_fused_quantizer
+        from stagewise.codecs.trellis_cuda import requantize_with_kernel as requantize
 
-        return create_fused_quantizer(quantizer, rotation, device)
-    choices = [torch.from_numpy(array).to(device) for array in rotation[1:]]
-    return lambda blocks, signs: quantize_blocks(quantizer, blocks, signs, *choices)
+        quantize = create_fused_quantizer(rotation, code_format.max_level, device)
+    else:
+        pass_signs, angles = (torch.from_numpy(array).to(device) for array in rotation[1:])
+        quantize = functools.partial(
+            quantize_blocks, pass_signs=pass_signs, angles=angles, max_level=code_format.max_level
+        )
+        requantize = requantize_levels
+    codebook = torch.from_numpy(code_format.codebook).to(device)
+
+    def encode_blocks(blocks: Tensor, signs: Tensor) -> tuple[Tensor, Tensor]:
+        levels, scales = quantize(blocks, signs)
+        if code_format.bit_count == CODE_BITS:
+            return (levels + MAX_CODE >> 1).to(torch.uint8), scales
+        return requantize(codebook, levels, scales)
+
+    return encode_blocks
 
 
 class GradientCodec:
@@ -98,14 +119,14 @@ class GradientCodec:
             return
         if name not in INTEGER_CODECS:
             raise ValueError(f"unknown gradient codec {name!r}")
-        group_size = GROUP_SIZES.get(name, 1)
-        bit_count = round(group_size * float(name.removeprefix("int")))
         self._padded_count = self.block_count + -self.block_count % TILE_BLOCK_COUNT
-        self._quantizer = create_quantizer(self.block_size, group_size, bit_count)
-        self._scales = ScaleCodec(self._padded_count, 1 if bit_count < 4 * group_size else 2)
+        if self.block_size == RADIX and RELATIVE_ERRORS[name] > RELATIVE_ERRORS["int1"]:
+            name = "int1"  # A block's codes take a whole byte anyway.
+        self._format = create_code_format(name, self.block_size)
+        self._scales = ScaleCodec(self._padded_count, 2 if name in ("int4", "int8") else 1)
         self.relative_error = RELATIVE_ERRORS[name]
         self.payload_size = (
-            self._scales.payload_size + self._padded_count * self._quantizer.packed_size
+            self._scales.payload_size + self._padded_count * self._format.packed_size
         )
 
     def encode(self, flat: Tensor, seed: int) -> Buffer:
@@ -122,7 +143,7 @@ class GradientCodec:
             return encode_floats_with_kernel(values[None], self.name)[0]
         payload = allocate_bytes(self.payload_size)
         scales = np.empty(self._padded_count, np.float32)
-        operands = (self._quantizer[:], create_rotation(self.block_size, seed)[:], values)
+        operands = (self._format[:], create_rotation(self.block_size, seed)[:], values)
         results = (scales, payload[self._scales.payload_size :])
         quantize = functools.partial(quantize_range, *operands, *results)
         map_index_ranges(quantize, self._padded_count, self.block_size, TILE_BLOCK_COUNT)
@@ -138,7 +159,9 @@ class GradientCodec:
         chunk_block_count = CPU_CHUNK_BLOCK_COUNT if flat.is_cpu else ACCELERATOR_CHUNK_BLOCK_COUNT
         chunk_block_count = min(chunk_block_count, self._padded_count)
         block_signs = expand_block_signs(rotation, chunk_block_count, flat.device)
-        quantize = _select_block_quantizer(self._quantizer, rotation, flat.device)
+        quantize = create_block_quantizer(
+            self._format, rotation, flat.device, supports_triton(flat.device)
+        )
         data = flat.new_empty(self.payload_size, dtype=torch.uint8)
         offset, scale_parts = self._scales.payload_size, []
         for chunk in flat.split(chunk_block_count * size):
@@ -146,7 +169,7 @@ class GradientCodec:
                 chunk = torch.nn.functional.pad(chunk, (0, padding))
             blocks, signs = chunk.view(-1, size), block_signs[:, : len(chunk) // size]
             codes, scales = quantize(blocks, signs)
-            packed = pack_tiles(codes, self._quantizer.bit_count)
+            packed = pack_tiles(codes, self._format.bit_count)
             data[offset : offset + len(packed)] = packed
             offset += len(packed)
             scale_parts.append(scales)
@@ -161,7 +184,7 @@ class GradientCodec:
         if self.name in FLOAT_TYPES:
             return create_float_decoder(data, self._value_count)
         packed, scales = data[self._scales.payload_size :], self._scales.decode(data)
-        return create_integer_decoder(packed, scales, self._quantizer, self._value_count, seed)
+        return create_integer_decoder(packed, scales, self._format, self._value_count, seed)
 
     def decode(self, payload: Buffer, seed: int) -> Tensor:
         """Decode a whole payload."""
@@ -189,12 +212,8 @@ class GradientCodec:
             chunks = values.view(-1, self.block_size).split(CPU_CHUNK_BLOCK_COUNT)
             rms = torch.cat([chunk.double().square_().mean(1) for chunk in chunks]).sqrt_()
             return rms.masked_fill_(rms > MAX_SCALE, math.inf).float().numpy()
-        _, group_size, bit_count, *_ = self._quantizer
-        gain = 1 + self.relative_error**2
-        if group_size == 1:
-            scale_per_rms = GAUSSIAN_STEPS[bit_count] / 2 * gain
-        else:
-            scale_per_rms = math.sqrt(group_size * gain)
+        level_step = GAUSSIAN_STEP / 2 if self._format.bit_count == CODE_BITS else GAUSSIAN_STEP
+        scale_per_rms = level_step * (1 + self.relative_error**2)
         return self._scales.decode(data)[: self.block_count] / np.float32(scale_per_rms)
 
     def _view_payload(self, payload: Buffer) -> memoryview:

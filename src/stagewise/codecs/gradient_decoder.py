@@ -3,7 +3,8 @@
 import numpy as np
 from numba import float32, intp, types
 
-from stagewise.codecs.quantizer import Quantizer
+from stagewise.codecs.codebooks import CodeFormat
+from stagewise.codecs.quantizer import CODE_BITS, MAX_CODE
 from stagewise.codecs.rotation import GAIN, RADIX, TILE_BLOCK_COUNT, create_rotation
 from stagewise.codecs.rotation_kernels import (
     ROTATION_TYPE,
@@ -15,43 +16,36 @@ from stagewise.codecs.rotation_kernels import (
     view_block_signs,
     view_byte_rows,
 )
+from stagewise.codecs.trellis_kernels import decode_levels
 from stagewise.exact.cpu import matrices
 from stagewise.exact.cpu.matrices import ELEMENT_BYTES, Matrix
-from stagewise.exact.cpu.vectors import broadcast_integer, convert_to_floats, select_if_less
+from stagewise.exact.cpu.vectors import convert_to_floats
 from stagewise.jit import compile_helper, compile_kernel, create_input_type
 from stagewise.protocol.parts import Buffer
 
-DecoderOperands = tuple[np.ndarray, int, int, np.ndarray, RotationArrays]
-"""The payload, the bits of a code or a float, the group size or 0 for floats, the scales and the
-rotation. A named tuple would cost each call of a kernel several microseconds."""
+DecoderOperands = tuple[np.ndarray, int, int, np.ndarray, RotationArrays, np.ndarray]
+"""The payload, the bits of a code or a float, the group size or 0 for floats, the scales, the
+rotation and the packed codebook. A named tuple would cost each call of a kernel microseconds."""
 OPERANDS_TYPE = types.Tuple(
-    (create_input_type(types.uint8), intp, intp, float32[::1], ROTATION_TYPE)
+    (create_input_type(types.uint8), intp, intp, float32[::1], ROTATION_TYPE, types.int32[::1])
 )
 
 
 @compile_helper
 def _decode_tile(operands: DecoderOperands, tile_index: int, buffer: Matrix) -> None:
     """Write the values of one tile to the start of `buffer`, which has room for four tiles."""
-    packed, bit_count, group_size, scales, rotation = operands
-    size, max_code = buffer.row_count // 4, (1 << bit_count) - 1
+    packed, bit_count, group_size, scales, rotation, points = operands
+    size = buffer.row_count // 4
     tile = matrices.slice_rows(buffer, 2 * size, size)
     spare = matrices.slice_rows(buffer, 3 * size, size)
     first_block = tile_index * TILE_BLOCK_COUNT
     packed_size = -(-size // group_size * bit_count // 8)
     code_rows = view_byte_rows(packed, tile_index * packed_size, packed_size)
-    stream, stream_bits, byte = broadcast_integer(0), 0, 0
-    for row in range(0, size, group_size):
-        if stream_bits < bit_count:
-            stream |= (load_bytes(code_rows, byte) & 0xFF) << stream_bits
-            stream_bits, byte = stream_bits + 8, byte + 1
-        codes = stream & max_code
-        if group_size == 1:
-            store_row(tile, row, codes * 2 - max_code)
-        else:
-            for index in range(group_size):
-                offsets = codes - 2 * index & max_code
-                store_row(tile, row + index, select_if_less(offsets, 2, 1 - offsets * 2, 0))
-        stream, stream_bits = stream >> bit_count, stream_bits - bit_count
+    if bit_count == CODE_BITS:
+        for row in range(size):
+            store_row(tile, row, (load_bytes(code_rows, row) & MAX_CODE) * 2 - MAX_CODE)
+    else:
+        decode_levels(points, group_size, bit_count, code_rows, tile)
     tile, signs = unrotate_tile(tile, spare, rotation), view_block_signs(rotation, tile_index)
     factors = matrices.load_vector(matrices.view_array(scales), 0, first_block) * (1 / GAIN)
     for row in range(size):
@@ -87,7 +81,7 @@ def add_values(
     operands: DecoderOperands, start: int, stride: int, factor: np.float32, sums: np.ndarray
 ) -> None:
     """Add `factor` times the values from index `start + row * stride` to each row of `sums`."""
-    payload, bit_count, group_size, _, rotation = operands
+    payload, bit_count, group_size, _, rotation, _ = operands
     if not group_size:
         for row in range(len(sums)):
             _add_floats(payload, bit_count, start + row * stride, factor, sums[row])
@@ -136,17 +130,18 @@ class GradientDecoder:
 
 def create_float_decoder(payload: Buffer, value_count: int) -> GradientDecoder:
     """`payload` holds float32 or bfloat16 values."""
-    unused = (0, np.empty(0, np.float32), create_rotation(RADIX, 0)[:])
+    unused = (0, np.empty(0, np.float32), create_rotation(RADIX, 0)[:], np.empty(0, np.int32))
     operands = (_view_read_only(payload), 8 * len(payload) // value_count, *unused)
     return GradientDecoder(operands, value_count)
 
 
 def create_integer_decoder(
-    packed: Buffer, scales: np.ndarray, quantizer: Quantizer, value_count: int, seed: int
+    packed: Buffer, scales: np.ndarray, code_format: CodeFormat, value_count: int, seed: int
 ) -> GradientDecoder:
-    """Decode the results of `quantize_blocks`, for whole tiles."""
-    data, rotation = _view_read_only(packed), create_rotation(quantizer.block_size, seed)
-    operands = (data, quantizer.bit_count, quantizer.group_size, scales, rotation[:])
+    """`packed` and `scales` describe whole tiles."""
+    block_size, bit_count, _, _, codebook, points = code_format
+    data, rotation = _view_read_only(packed), create_rotation(block_size, seed)
+    operands = (data, bit_count, codebook.shape[1], scales, rotation[:], points)
     return GradientDecoder(operands, value_count)
 
 

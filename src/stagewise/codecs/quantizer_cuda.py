@@ -30,27 +30,26 @@ MAX_EXPONENT = tl.constexpr(definition.MAX_EXPONENT)
 ENERGY_SHIFT = tl.constexpr(definition.ENERGY_SHIFT)
 COORDINATE_SHIFT = tl.constexpr(definition.COORDINATE_SHIFT)
 SQUARE_ROOT_SEED = tl.constexpr(definition.SQUARE_ROOT_SEED)
+CELL_SHIFT = tl.constexpr(definition.CELL_SHIFT)
+SCALE_FACTOR = tl.constexpr(definition.SCALE_FACTOR)
 INPUT_BITS = tl.constexpr(rotation.INPUT_BITS)
 WIDTH = tl.constexpr(rotation.MAX_BLOCK_SIZE)
 HEIGHT = tl.constexpr(64)
 """The blocks of one program."""
 
 
-@triton.jit(do_not_specialize=["cell_shift", "half_range"])
+@triton.jit
 def _quantize_kernel(
     blocks: Pointer,
     signs: Pointer,
     matrix: Pointer,
-    codes: Pointer,
+    outputs: Pointer,
     scales: Pointer,
     sign_stride: Scalar,
     block_count: Scalar,
     block_size: Scalar,
-    group_size: tl.constexpr,
-    cell_shift: Scalar,
-    half_range: Scalar,
     step_factor: Scalar,
-    scale_factor: Scalar,
+    max_level: Scalar,
 ) -> None:
     indices = tl.program_id(0) * HEIGHT + tl.arange(0, HEIGHT)
     rows, columns = indices[:, None], tl.arange(0, WIDTH)[None, :]
@@ -67,46 +66,36 @@ def _quantize_kernel(
     matrix_limbs = tl.load(pointers), tl.load(pointers + WIDTH * WIDTH)
     rotated = multiply_levels((high, low), matrix_limbs) >> COORDINATE_SHIFT
 
-    if group_size == 1:
-        positive_energies = tl.maximum(energies, 1.0)
-        estimates = (get_bits(positive_energies) >> 1) + SQUARE_ROOT_SEED
-        estimates = estimates.to(tl.float32, bitcast=True)
-        doubled_norms = estimates + tl.div_rn(positive_energies, estimates)
-        inverse_steps = tl.div_rn(tl.zeros_like(energies) + step_factor, doubled_norms)
-        cells = rotated * round_to_integers(inverse_steps).to(tl.int32)[:, None] >> cell_shift
-        cells = tl.minimum(tl.maximum(cells, -half_range), half_range - 1)
-        results, terms = cells + half_range, rotated * (cells * 2 + 1)
-    else:
-        keys = (tl.abs(rotated) * group_size + columns % group_size) * 2 - (rotated >> 31)
-        peaks = tl.max(tl.reshape(keys, (HEIGHT, WIDTH // group_size, group_size)), 2)
-        results, terms = peaks % (2 * group_size), peaks // (2 * group_size)
+    positive_energies = tl.maximum(energies, 1.0)
+    estimates = (get_bits(positive_energies) >> 1) + SQUARE_ROOT_SEED
+    estimates = estimates.to(tl.float32, bitcast=True)
+    doubled_norms = estimates + tl.div_rn(positive_energies, estimates)
+    inverse_steps = tl.div_rn(tl.zeros_like(energies) + step_factor, doubled_norms)
+    cells = rotated * round_to_integers(inverse_steps).to(tl.int32)[:, None] >> CELL_SHIFT
+    results = tl.minimum(tl.maximum(cells * 2 + 1, -max_level), max_level)
+    terms = rotated * results
 
     products = tl.maximum(tl.sum(tl.where(exponents[:, None] <= MAX_EXPONENT, terms, 0), 1), 1)
     ratios = tl.div_rn(energies, products.to(tl.float32))
-    block_scales = ratios * scale_factor * create_power_of_two(step_exponents)
+    block_scales = ratios * SCALE_FACTOR * create_power_of_two(step_exponents)
     block_scales = tl.where(exponents > MAX_EXPONENT, float("inf"), block_scales)
     tl.store(scales + indices, block_scales, indices < block_count)
-    groups = tl.arange(0, WIDTH // group_size)[None, :]
-    is_code = (rows < block_count) & (groups * group_size < block_size)
-    tl.store(codes + groups * block_count + rows, results.to(tl.uint8), is_code)
+    tl.store(outputs + columns * block_count + rows, results.to(tl.int16), mask)
 
 
 def create_fused_quantizer(
-    quantizer: definition.Quantizer, choices: rotation.Rotation, device: torch.device
+    choices: rotation.Rotation, max_level: int, device: torch.device
 ) -> Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]:
     """Return `quantize_blocks` as a function of `blocks` and `block_signs`."""
-    size, group_size, bit_count, *factors = quantizer
+    size = choices.pass_signs.shape[1]
     identity, padding = torch.eye(size, dtype=torch.int32), (0, WIDTH.value - size) * 2
     matrix = rotation.rotate_columns(identity, *map(torch.from_numpy, choices[1:]))
     limbs = split_limbs(functional.pad(matrix, padding)).to(device)
-    constants = (group_size, definition.PRODUCT_BITS - bit_count, 1 << bit_count - 1, *factors)
+    constants = definition.compute_step_factor(size), max_level
 
     def quantize_blocks(blocks: Tensor, signs: Tensor) -> tuple[Tensor, Tensor]:
         count = len(blocks)
-        results = (
-            blocks.new_empty(size // group_size, count, dtype=torch.uint8),
-            blocks.new_empty(count),
-        )
+        results = blocks.new_empty(size, count, dtype=torch.int16), blocks.new_empty(count)
         grid, sizes = (divide_rounding_up(count, HEIGHT.value),), (signs.stride(0), count, size)
         launch_kernel(_quantize_kernel, grid, blocks, signs, limbs, *results, *sizes, *constants)
         return results

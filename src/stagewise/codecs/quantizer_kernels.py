@@ -5,14 +5,17 @@ from typing import Any
 
 import numpy as np
 from llvmlite import ir
-from numba import float32, float64, intp, types, uint8
+from numba import float32, float64, int32, intp, types, uint8
 
 from stagewise.codecs.quantizer import (
+    CELL_SHIFT,
+    CODE_BITS,
     COORDINATE_SHIFT,
     ENERGY_SHIFT,
+    MAX_CODE,
     MAX_EXPONENT,
     MIN_EXPONENT,
-    PRODUCT_BITS,
+    SCALE_FACTOR,
     SQUARE_ROOT_SEED,
 )
 from stagewise.codecs.rotation import INPUT_BITS, TILE_BLOCK_COUNT
@@ -27,21 +30,25 @@ from stagewise.codecs.rotation_kernels import (
     view_block_signs,
     view_byte_rows,
 )
+from stagewise.codecs.trellis_kernels import SCRATCH_ROWS_PER_VALUE, requantize_tile
 from stagewise.exact.cpu import matrices, vectors
 from stagewise.exact.cpu.matrices import ELEMENT_BYTES, Matrix
 from stagewise.exact.cpu.primitives import create_power_of_two, find_peak_bits, get_exponents
 from stagewise.exact.cpu.vectors import FLOAT_VECTOR, Vector, select_if_less, select_max, select_min
 from stagewise.jit import compile_helper, compile_kernel, create_input_type, inline_helper
 
-QuantizerFields = tuple[int, int, int, float, float]
-_QUANTIZER_TYPE = types.Tuple((intp, intp, intp, float64, float64))
-_Stream = tuple[Vector, int, int]
-"""Each block's bits that fill no byte yet, their count, and the index of the next byte."""
+_FormatFields = tuple[int, int, int, float, np.ndarray, np.ndarray]
+"""Those of a `CodeFormat`."""
 
 
 @matrices.define_operation(FLOAT_VECTOR(FLOAT_VECTOR, FLOAT_VECTOR))
 def _divide_vectors(builder: ir.IRBuilder, dividends: Any, divisors: Any) -> ir.Value:
     return builder.fdiv(dividends, divisors)
+
+
+@inline_helper
+def _divide_by_products(energies: Vector, products: Vector) -> Vector:
+    return _divide_vectors(energies, vectors.convert_to_floats(select_max(products, 1)))
 
 
 @compile_helper
@@ -61,41 +68,9 @@ def _round_tile(tile: Matrix, signs: Matrix) -> tuple[Vector, Vector]:
     return energies_or_infinity, create_power_of_two(0 - shifts)
 
 
-@inline_helper
-def _append_codes(packed: Matrix, stream: _Stream, codes: Vector, bit_count: int) -> _Stream:
-    pending, pending_bits, byte = stream
-    pending, pending_bits = pending | codes << pending_bits, pending_bits + bit_count
-    if pending_bits < 8:
-        return pending, pending_bits, byte
-    store_bytes(packed, byte, pending)
-    return pending >> 8, pending_bits - 8, byte + 1
-
-
 @compile_helper
-def _write_group_peaks(quantizer: QuantizerFields, rotated: Matrix, packed: Matrix) -> Vector:
-    """Return the product of each block with its levels."""
-    size, group_size, bit_count = quantizer[:3]
-    products = vectors.broadcast_integer(0)
-    stream = (products, 0, 0)
-    for first_row in range(0, size, group_size):
-        keys = vectors.broadcast_integer(0)
-        for index in range(group_size):
-            coordinates = load_row(rotated, first_row + index) >> COORDINATE_SHIFT
-            magnitudes = select_max(coordinates, 0 - coordinates)
-            keys = select_max(keys, (magnitudes << bit_count) + 2 * index - (coordinates >> 31))
-        products += keys >> bit_count
-        stream = _append_codes(packed, stream, keys & (1 << bit_count) - 1, bit_count)
-    if stream[1]:
-        store_bytes(packed, stream[2], stream[0])
-    return products
-
-
-@compile_helper
-def _write_levels(
-    quantizer: QuantizerFields, rotated: Matrix, energies: Vector, packed: Matrix
-) -> Vector:
-    """Return the product of each block with its levels."""
-    size, _, bit_count, step_factor, _ = quantizer
+def _find_levels(tile: Matrix, energies: Vector, step_factor: float, max_level: int) -> Vector:
+    """Replace the coordinates in `tile` with their levels, and return the product of both."""
     positive_energies = select_max(energies, 1.0)
     estimates = vectors.view_as_floats(
         (vectors.view_as_integers(positive_energies) >> 1) + SQUARE_ROOT_SEED
@@ -104,20 +79,19 @@ def _write_levels(
     inverse_steps = vectors.round_to_integers(
         _divide_vectors(vectors.broadcast_float(step_factor), doubled_norms)
     )
-    half_range, products = 1 << bit_count - 1, vectors.broadcast_integer(0)
-    stream = (products, 0, 0)
-    for row in range(size):
-        coordinates = load_row(rotated, row) >> COORDINATE_SHIFT
-        cells = coordinates * inverse_steps >> PRODUCT_BITS - bit_count
-        cells = select_min(select_max(cells, -half_range), half_range - 1)
-        products += coordinates * (cells + cells + 1)
-        stream = _append_codes(packed, stream, cells + half_range, bit_count)
+    products = vectors.broadcast_integer(0)
+    for row in range(tile.row_count):
+        coordinates = load_row(tile, row) >> COORDINATE_SHIFT
+        cells = coordinates * inverse_steps >> CELL_SHIFT
+        levels = select_min(select_max(cells * 2 + 1, -max_level), max_level)
+        products += coordinates * levels
+        store_row(tile, row, levels)
     return products
 
 
 @compile_kernel(
     types.void(
-        _QUANTIZER_TYPE,
+        types.Tuple((intp, intp, intp, float64, int32[:, ::1], int32[::1])),
         ROTATION_TYPE,
         create_input_type(float32),
         float32[::1],
@@ -127,7 +101,7 @@ def _write_levels(
     )
 )
 def quantize_range(
-    quantizer: QuantizerFields,
+    code_format: _FormatFields,
     rotation: RotationArrays,
     values: np.ndarray,
     scales: np.ndarray,
@@ -136,11 +110,12 @@ def quantize_range(
     stop: int,
 ) -> None:
     """Write the scales and codes of the blocks [start, stop). They are whole tiles."""
-    size, group_size, bit_count, _, scale_factor = quantizer
-    buffer = matrices.allocate_padded(2 * size, TILE_BLOCK_COUNT)
-    tile, spare = matrices.view_array(buffer[:size]), matrices.view_array(buffer[size:])
+    size, bit_count, max_level, step_factor, codebook, points = code_format
+    buffer = matrices.allocate_padded((2 + SCRATCH_ROWS_PER_VALUE) * size, TILE_BLOCK_COUNT)
+    tile, spare = matrices.view_array(buffer[:size]), matrices.view_array(buffer[size : 2 * size])
+    scratch = matrices.view_array(buffer[2 * size :])
     padded = np.zeros(TILE_BLOCK_COUNT * size, np.float32)
-    packed_size = -(-size // group_size * bit_count // 8)
+    packed_size = -(-size // codebook.shape[1] * bit_count // 8)
     for block in range(start, stop, TILE_BLOCK_COUNT):
         address = int(np.intp(values.ctypes.data)) + block * size * ELEMENT_BYTES
         if block * size + len(padded) > len(values):
@@ -152,11 +127,13 @@ def quantize_range(
         energies, units = _round_tile(tile, view_block_signs(rotation, tile_index))
         rotated = rotate_tile(tile, spare, rotation, address + padded.nbytes)
         code_rows = view_byte_rows(packed, tile_index * packed_size, packed_size)
-        if group_size == 1:
-            products = _write_levels(quantizer, rotated, energies, code_rows)
+        products = _find_levels(rotated, energies, step_factor, max_level)
+        tile_scales = _divide_by_products(energies, products) * SCALE_FACTOR * units
+        if bit_count == CODE_BITS:
+            for row in range(size):
+                store_bytes(code_rows, row, load_row(rotated, row) + MAX_CODE >> 1)
         else:
-            products = _write_group_peaks(quantizer, rotated, code_rows)
-        divisors = vectors.convert_to_floats(select_max(products, 1))
-        tile_scales = _divide_vectors(energies, divisors) * scale_factor * units
+            sums = requantize_tile(codebook, points, bit_count, rotated, scratch, code_rows)
+            tile_scales *= _divide_by_products(vectors.convert_to_floats(sums[0]), sums[1])
         matrices.store_vector(matrices.view_array(scales), 0, block, tile_scales)
     matrices.keep_alive((buffer, padded))

@@ -80,6 +80,7 @@ for _name, _instructions in {
     "mul": {FLOAT_VECTOR: "fmul", INTEGER_VECTOR: "mul"},
     "and": {INTEGER_VECTOR: "and_"},
     "or": {INTEGER_VECTOR: "or_"},
+    "xor": {INTEGER_VECTOR: "xor"},
     "lshift": {INTEGER_VECTOR: "shl"},
     "rshift": {INTEGER_VECTOR: "ashr"},
 }.items():
