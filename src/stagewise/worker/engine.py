@@ -53,6 +53,7 @@ from stagewise.worker.repetition import MAX_BATCH_TOKEN_COUNT, Repetition
 from stagewise.worker.replicas import ReplicaStore
 from stagewise.worker.results import create_codecs, format_results
 from stagewise.worker.self_test import SelfTest
+from stagewise.worker.uploads import AuditedUploads
 
 logger = logging.getLogger(__name__)
 
@@ -117,6 +118,7 @@ class Engine:
         self._self_test = SelfTest(executor, compression)
         self._attempts: dict[AttemptId, WorkerAttempt] = {}
         self._audit_sum: _AuditSum | None = None
+        self._audited_uploads = AuditedUploads(max_size=layout.parameter_count)
         self._strike_count = 0
         self._loaded_executor = executor
         """The only one with weights, so that `_replicas` can release any others."""
@@ -187,9 +189,11 @@ class Engine:
                 self._load_attempt(request.attempt, is_summing=True).add_gradient(request)
             case Upload():
                 return self._compute_upload(request)
+            case FetchUpload(is_audited=True):
+                return self._audited_uploads.fetch_upload(request, self._strike_count > 0)
             case FetchUpload():
                 attempt = self._get_attempt(request.attempt)
-                return attempt.fetch_upload(request, checks_digest=self._strike_count > 0)
+                return attempt.fetch_upload(request, self._strike_count > 0)
             case Audit():
                 return self._run_audit(request)
             case DeltaPart():
@@ -301,7 +305,9 @@ class Engine:
         outputs, input_gradients = repetition.run_passes(request.operands, is_summed)
         if request.upload_format is None:
             return [*outputs, *input_gradients]
-        return [*outputs, *input_gradients, repetition.compute_upload_digest(request.upload_format)]
+        upload = repetition.compute_upload(request.upload_format)
+        self._audited_uploads.add_upload(request.attempt, request.upload_format.seed, upload)
+        return [*outputs, *input_gradients, upload.digest]
 
     def _create_repetition(self) -> Repetition:
         return Repetition(self._executor.create_sibling(), self.codecs, self.counter)

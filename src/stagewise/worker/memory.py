@@ -50,7 +50,7 @@ def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
 
     Loading the saved replica takes as much as the offloaded sums, which do not exist then.
     """
-    upload_bytes = layout.parameter_count
+    upload_bytes = 2 * layout.parameter_count  # Its own, and the audited ones.
     heap_bytes = min(layout.parameter_count, MAX_RETAINED_HEAP_BYTES)
     host_bytes = MAX_OFFLOADED_COUNT * 4 * layout.parameter_count + upload_bytes + heap_bytes
     if has_device_memory:

@@ -4,7 +4,13 @@ from typing import NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.model.executor import StageExecutor
-from stagewise.protocol.worker import ENCODING_PASS_COUNT, Operands, UploadFormat, compute_digest
+from stagewise.protocol.worker import (
+    ENCODING_PASS_COUNT,
+    Operands,
+    UploadFormat,
+    WeightGradient,
+    compute_digest,
+)
 from stagewise.worker.costs import PassCounter
 from stagewise.worker.results import compute_input_gradients, compute_outputs, compute_upload
 
@@ -48,8 +54,9 @@ class Repetition:
             executor.release_arguments(keys)
         return digests
 
-    def compute_upload_digest(self, upload_format: UploadFormat) -> bytes:
+    def compute_upload(self, upload_format: UploadFormat) -> WeightGradient:
         """Release the sum."""
         self._counter.pass_count += ENCODING_PASS_COUNT
         keys = range(self.summed_count)
-        return compute_digest(compute_upload(self.executor, self._codecs, keys, upload_format))
+        upload = compute_upload(self.executor, self._codecs, keys, upload_format)
+        return WeightGradient(memoryview(upload), compute_digest(upload))

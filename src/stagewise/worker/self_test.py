@@ -48,7 +48,7 @@ class SeededTask:
         repetition = Repetition(executor, create_codecs(executor, self._compression), PassCounter())
         repetition.executor.load_weights(self._weights)
         outputs, input_gradients = repetition.run_passes(self._operands, is_summed=True)
-        upload = repetition.compute_upload_digest(UploadFormat(upload_codec, seed=0))
+        upload = repetition.compute_upload(UploadFormat(upload_codec, seed=0)).digest
         return [*outputs, *input_gradients, upload]
 
 
