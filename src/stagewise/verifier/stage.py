@@ -181,6 +181,11 @@ class Stage:
         self.workers.update_workers()
         return True
 
+    def set_config(self, config: RunConfig) -> None:
+        """Apply the settings of the optimizer and the storage. No attempt may be open."""
+        self._config = config
+        self._storage.set_config(config)
+
     def close_attempts(self) -> None:
         for attempt_id in reversed(list(self._attempts)):
             self._close_attempt(attempt_id)

@@ -10,7 +10,7 @@ from stagewise.coordinator.node import Coordinator
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.records import BlobId, Genesis, Pause, Record
-from stagewise.protocol.status import RunStatus
+from stagewise.protocol.status import Applied, ChangeSettings, RunStatus
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.entry import create_entry
 from stagewise.testing.harness.network import ShapedNetwork
@@ -90,7 +90,9 @@ class SimulatedCluster:
         host = FakeHost(self._coordinator_machine, Process("operator"))
         peers = Peers(host, self.config.cluster)
         try:
-            await peers.call("coordinator-0", request, Done)
+            await peers.call(
+                "coordinator-0", request, Applied if isinstance(request, ChangeSettings) else Done
+            )
         finally:
             peers.close()
 
