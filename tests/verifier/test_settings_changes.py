@@ -35,4 +35,4 @@ def test_change_of_settings_loads_no_state(changes, expected_join_count):
             harness.run_steps(harness.totals.step_count + 3)
     assert harness.totals.state.settings == values
     assert (load_state.call_count, add_worker.call_count) == (0, expected_join_count)
-    assert harness.totals.refusal_count == 0
+    assert harness.totals.state.refusal_count == 0

@@ -22,14 +22,14 @@ from stagewise.training.products.matmul import multiply_matrices
 from stagewise.training.products.operands import Precision
 from stagewise.training.update_codec import MAX_BLOCK_SIZE
 
-SHIFT = 1.466e-4
-INVERSE_FACTOR = 0.02780
-QUADRATIC = (4.086, -9.053, 6.130)
+SHIFT = 2.89e-4
+INVERSE_FACTOR = 0.0383
+QUADRATIC = (3.927, -8.273, 5.491)
 """With `G = X @ X.T`, the direction is `(INVERSE_FACTOR * inv(G + SHIFT) + QUADRATIC(G)) @ X`. That
-maps singular values from 0.004 to 1 times their 4-norm into [0.65, 1.2]."""
+maps singular values from 0.0055 to 1 times their 4-norm into [0.65, 1.2]."""
 MATRIX_SUFFIX = "_proj.weight"
-DIRECTION_RMS = 0.2
-"""About that of AdamW's direction, so that both optimizers share one learning rate."""
+DIRECTION_RMS = 0.22
+"""For singular values of 1. The usual 0.9 gives AdamW's RMS, so both share one learning rate."""
 MIN_GRAM_NORM = 1e-14
 MIN_INT8_SIZE = 2048
 """A smaller Gram matrix spreads the rounding errors over too few directions."""
@@ -49,7 +49,7 @@ def orthogonalize_matrices(layout: StageLayout, flat: np.ndarray, allows_integer
     for (name, shape), part in zip(layout.shapes.items(), parts, strict=True):
         if name.endswith(MATRIX_SUFFIX):
             batches[shape].append(part.reshape(shape))
-    precision, calls = Precision.INT16 if allows_integers else Precision.FLOAT32, []
+    precision, calls = Precision.INT8 if allows_integers else Precision.FLOAT32, []
     for shape, matrices in sorted(batches.items(), reverse=True):
         if math.prod(shape) * len(matrices) < parallel.PARALLEL_MIN_ELEMENTS:
             _orthogonalize_small_matrices(matrices, precision)
@@ -71,10 +71,11 @@ def _orthogonalize_small_matrices(matrices: list[np.ndarray], precision: Precisi
 
 @np.errstate(all="ignore")
 def _orthogonalize_batch(batch: np.ndarray, precision: Precision) -> None:
-    """`batch` is [matrices, rows, columns]."""
+    """`batch` is [matrices, rows, columns]. `precision` is the lowest that a product may use."""
     is_tall = batch.shape[1] > batch.shape[2]
     count, size, length = (wide := batch.mT if is_tall else batch).shape
-    coarse = Precision.INT8 if precision is Precision.INT16 and size >= MIN_INT8_SIZE else precision
+    fine = min(precision, Precision.INT16)
+    coarse = precision if size >= MIN_INT8_SIZE else fine
     gram, factor = allocate_aligned(2 * count * size, size).reshape(2, count, size, size)
     multiply_matrices(gram, wide, None, coarse)
     gains = 1 / np.maximum(np.sqrt(np.vecdot(gram, gram).sum(axis=1)), MIN_GRAM_NORM)
@@ -83,13 +84,13 @@ def _orthogonalize_batch(batch: np.ndarray, precision: Precision) -> None:
     multiply_matrices(function := gram, factor, None, coarse, square, factor, linear)
     _view_diagonals(factor)[:] += SHIFT
     invert_cholesky_factor(factor)
-    multiply_matrices(function, factor.mT, None, precision, INVERSE_FACTOR, function)
+    multiply_matrices(function, factor.mT, None, fine, INVERSE_FACTOR, function)
     # The diagonal would leave few levels to the other entries, so its mean is added separately.
     means = _view_diagonals(function).mean(axis=1)
     _view_diagonals(function)[:] -= means[:, None]
     scales = np.sqrt(gains) * (DIRECTION_RMS * math.sqrt(length))
     left, right = (batch, function.mT) if is_tall else (function, batch)
-    multiply_matrices(batch, left, right, precision, scales, batch, (means + constant) * scales)
+    multiply_matrices(batch, left, right, coarse, scales, batch, (means + constant) * scales)
 
 
 def _view_diagonals(matrices: np.ndarray) -> np.ndarray:

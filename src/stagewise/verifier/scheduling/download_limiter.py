@@ -26,6 +26,9 @@ class DownloadLimiter:
         self._waiters: list[tuple[float, int, int, asyncio.Future[None]]] = []
         self._sequence_numbers = itertools.count()
 
+    def is_active(self) -> bool:
+        return asyncio.get_running_loop().time() < self._idle_time
+
     def record_commit(self) -> None:
         now = asyncio.get_running_loop().time()
         idle_seconds = min(IDLE_STEP_COUNT * (now - self._commit_time), MAX_IDLE_SECONDS)
@@ -34,7 +37,7 @@ class DownloadLimiter:
     async def acquire_bytes(self, size: int, start_time: float) -> None:
         """Return when the transfer that began at `start_time` may send `size` more bytes."""
         loop = asyncio.get_running_loop()
-        if loop.time() >= self._idle_time:
+        if not self.is_active():
             return
         if not self._waiters:
             loop.call_at(max(self._next_time, loop.time()), self._release_waiter)

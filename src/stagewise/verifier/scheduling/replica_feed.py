@@ -181,8 +181,10 @@ class ReplicaFeed:
             start = min(max(link.declared.download_size, 0), replica.size - 1)
         link.declared = msgspec.structs.replace(link.declared, download_hash=None)
         replies, start_time = [], asyncio.get_running_loop().time()
+        is_limited = False
         for index, offset in enumerate(range(start, replica.size, CHUNK_SIZE)):
-            if self._is_large and index % CHUNK_WINDOW == 0:
+            if index % CHUNK_WINDOW == 0 and self._limiter.is_active():
+                is_limited = True
                 await self._limiter.acquire_bytes(CHUNK_WINDOW * CHUNK_SIZE, queue_time)
                 if not self._can_reach_newest(replica.replica_hash):
                     return False
@@ -197,7 +199,8 @@ class ReplicaFeed:
                 return False
         if await replies[-1] is None:
             return False
-        link.timing.record_download(replica.size - start, start_time)
+        if not is_limited:  # Otherwise the deltas that follow measure the link.
+            link.timing.record_download(replica.size - start, start_time)
         link.replica_hashes = [replica.replica_hash]
         return True
 
