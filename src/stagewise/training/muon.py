@@ -23,8 +23,8 @@ from stagewise.training.products.operands import Precision
 from stagewise.training.update_codec import MAX_BLOCK_SIZE
 
 SHIFT = 2.89e-4
-INVERSE_FACTOR = 0.0383
-QUADRATIC = (3.927, -8.273, 5.491)
+INVERSE_FACTOR = 0.0382
+QUADRATIC = (3.915, -8.248, 5.474)
 """With `G = X @ X.T`, the direction is `(INVERSE_FACTOR * inv(G + SHIFT) + QUADRATIC(G)) @ X`. That
 maps singular values from 0.0055 to 1 times their 4-norm into [0.65, 1.2]."""
 MATRIX_SUFFIX = "_proj.weight"

@@ -61,7 +61,7 @@ _INT8_MAX_LEVEL = 127.0
 _MIN_SQUARE = 1e-32
 """Exceeds the sum of the squares that underflow in a segment."""
 _ROTATION_SIZE = 256
-_ROTATION_SIGNS = np.random.default_rng(0).choice(np.float32([-1 / 16, 1 / 16]), _ROTATION_SIZE)
+_ROTATION_SIGNS = np.random.default_rng(0).choice([-1, 1], _ROTATION_SIZE).astype(np.float32) / 16
 _GROUP_PANEL_COUNT = 8
 """The panels that are read together, so that a transposed source is read in runs of 512 bytes."""
 _TASK_PANEL_COUNT = 32
