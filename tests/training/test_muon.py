@@ -18,7 +18,7 @@ def test_reference_keeps_the_singular_vectors_and_maps_the_values_near_one():
     for largest in torch.linspace(0.1, 1, 50):
         values = torch.cat((torch.logspace(-2.26, -1, 199), largest[None]))
         result = left.T @ _orthogonalize_matrix(1e-4 * left * values @ right) @ right.T
-        assert 0.65 < result.diag().min() < result.diag().max() < 1.2
+        assert 0.715 < result.diag().min() < result.diag().max() < 1.32
         assert (result - result.diag().diag()).abs().max() < 1e-3
 
 
@@ -38,7 +38,7 @@ def test_matrices_match_the_reference_and_others_are_unchanged(
     for name, values in LAYOUT.split(momentum).items():
         actual = LAYOUT.split(direction)[name]
         if "layers" in name and values.ndim == 2:
-            expected = 0.22 * max(values.shape) ** 0.5 * _orthogonalize_matrix(values)
+            expected = 0.2 * max(values.shape) ** 0.5 * _orthogonalize_matrix(values)
             assert (actual - expected).norm() < tolerance * expected.norm()
         else:
             assert torch.equal(actual, values)
@@ -49,18 +49,18 @@ def test_rounding_errors_do_not_inflate_low_rank_sign_matrices():
     signs = torch.randn(3000, 16, 18, generator=torch.manual_seed(0)).sign()
     batch = signs[:, :, :2] * torch.rand(3000, 1, 2) @ signs[:, :2, 2:]
     muon._orthogonalize_batch(batch.numpy(), Precision.INT8)
-    assert torch.linalg.svdvals(batch).max() < 1.21 * muon.DIRECTION_RMS * 16**0.5
+    assert torch.linalg.svdvals(batch).max() < 1.33 * muon.DIRECTION_RMS * 16**0.5
 
 
 @pytest.mark.parametrize("noise", [0.003, 0.3, 30])
-def test_int8_errors_are_below_those_of_the_update_log(noise):
+def test_int8_errors_are_below_half_of_those_of_the_update_log(noise):
     size, generator = muon.MIN_INT8_SIZE, torch.manual_seed(0)
     left, right = torch.randn(2, size, 8, generator=generator) ** 3 / 10
     matrix = left @ right.T + noise * torch.randn(size, size, generator=generator)
     expected = matrix.clone()
     muon._orthogonalize_batch(expected[None].numpy(), Precision.INT16)
     muon._orthogonalize_batch(matrix[None].numpy(), Precision.INT8)
-    assert (matrix - expected).std() < 0.05 * muon.DIRECTION_RMS
+    assert (matrix - expected).std() < 0.055 * muon.DIRECTION_RMS
 
 
 @pytest.mark.parametrize("magnitude", [0, 1e-42, 1e-22, 1e-15])

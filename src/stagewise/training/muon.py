@@ -23,13 +23,13 @@ from stagewise.training.products.operands import Precision
 from stagewise.training.update_codec import MAX_BLOCK_SIZE
 
 SHIFT = 2.89e-4
-INVERSE_FACTOR = 0.0382
-QUADRATIC = (3.915, -8.248, 5.474)
+INVERSE_FACTOR = 0.042
+QUADRATIC = (4.306, -9.073, 6.021)
 """With `G = X @ X.T`, the direction is `(INVERSE_FACTOR * inv(G + SHIFT) + QUADRATIC(G)) @ X`. That
-maps singular values from 0.0055 to 1 times their 4-norm into [0.65, 1.2]."""
+maps singular values from 0.0055 to 1 times their 4-norm into [0.715, 1.32]."""
 MATRIX_SUFFIX = "_proj.weight"
-DIRECTION_RMS = 0.22
-"""For singular values of 1. The usual 0.9 gives AdamW's RMS, so both share one learning rate."""
+DIRECTION_RMS = 0.2
+"""About that of AdamW's direction, so that both optimizers share one learning rate."""
 MIN_GRAM_NORM = 1e-14
 MIN_INT8_SIZE = 2048
 """A smaller Gram matrix spreads the rounding errors over too few directions."""

@@ -28,7 +28,7 @@ def run_reference_step(
         second_moment.lerp_(values.square(), 1 - optimizer.beta2)
         direction = first_moment.lerp(values, optimizer.gradient_fraction)
         if uses_muon:
-            direction = _orthogonalize_matrix(direction) * (0.22 * max(weights.shape) ** 0.5)
+            direction = _orthogonalize_matrix(direction) * (0.2 * max(weights.shape) ** 0.5)
         else:
             variance = second_moment / (1 - optimizer.beta2 ** (step + 1))
             direction /= variance.sqrt() + optimizer.epsilon
