@@ -47,7 +47,7 @@ from stagewise.worker.attempt import WorkerAttempt
 from stagewise.worker.costs import SELF_TEST_PASS_COUNT, PassCounter
 from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.health import DeviceHealth
-from stagewise.worker.memory import MAX_OFFLOADED_COUNT, count_min_device_sums
+from stagewise.worker.memory import count_min_device_sums, count_offloaded_sums
 from stagewise.worker.partial_sums import evict_sum
 from stagewise.worker.repetition import MAX_BATCH_TOKEN_COUNT, Repetition
 from stagewise.worker.replicas import ReplicaStore
@@ -290,6 +290,8 @@ class Engine:
             return [self._create_repetition() for _ in range(count)]
         if request.summed_count == 0:
             repetitions = [self._create_repetition() for _ in range(count)]
+            # Two open sums would replace each other on a small GPU at every microbatch.
+            repetitions[-1].defers_sum = count > 1 and self._replicas.is_large
             self._audit_sum = _AuditSum(request.attempt, request.replica_hash, repetitions)
         audit_sum = self._audit_sum
         if audit_sum is not None and audit_sum[:2] == (request.attempt, request.replica_hash):
@@ -301,7 +303,8 @@ class Engine:
 
     def _repeat_audit(self, repetition: Repetition, request: Audit, is_second: bool) -> list[bytes]:
         is_summed = request.summed_count is not None
-        self._load_weights(repetition.executor, request.replica_hash, is_summed, is_second)
+        is_summing = (is_summed and not repetition.defers_sum) or request.upload_format is not None
+        self._load_weights(repetition.executor, request.replica_hash, is_summing, is_second)
         outputs, input_gradients = repetition.run_passes(request.operands, is_summed)
         if request.upload_format is None:
             return [*outputs, *input_gradients]
@@ -366,11 +369,17 @@ class Engine:
         self._loaded_executor = executor
         if self._replicas.is_large:
             incoming, sum_bytes = executor if is_summing else None, self.codecs.replica.full_size
-            max_offloaded_count = MAX_OFFLOADED_COUNT * self._has_device_memory
+            max_offloaded_count = count_offloaded_sums(
+                self.codecs.layout, self.estimated_share_size
+            )
             unused_bytes = self._measure_unused_bytes(incoming)
             while unused_bytes < 0:
-                evict_sum(incoming, *self._list_executors(), max_offloaded_count)
+                evict_sum(
+                    incoming, *self._list_executors(), max_offloaded_count * self._has_device_memory
+                )
                 unused_bytes += sum_bytes
+            if not self._has_device_memory:  # The buffer of a released sum stays resident.
+                unused_bytes = min(unused_bytes, self._measure_spare_bytes())
             self._replicas.max_cache_bytes = unused_bytes
         executor.load_weights(self._replicas.prepare_weights(replica_hash, executor, is_second))
 
