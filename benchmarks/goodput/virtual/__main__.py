@@ -118,6 +118,8 @@ def main() -> None:
         result = {name: round(time_scale * seconds, 2) for name, seconds in times.items()}
         result["upload_bits"] = round(trace.compute_upload_bits(commits), 2)
         result["late_worker_count"] = trace.late_worker_count
+        if bottleneck := harness.get_status().bottleneck:
+            result["bottleneck"] = bottleneck.description
     if options.trace:
         print(trace.format_table(commits))
     print(json.dumps(result))

@@ -107,6 +107,7 @@ class SyntheticEngine:
         pass_count = len(sizes) + count * (request.summed_count is not None)
         if request.upload_format is not None:
             sizes.append(codecs.get_gradient_codec(request.upload_format.codec).payload_size)
+            self._upload_sizes[request.upload_format.seed] = sizes[-1]
             pass_count += messages.ENCODING_PASS_COUNT
         return pass_count, messages.Digests(b"".join(map(hash_zeros, sizes)))
 
