@@ -30,7 +30,7 @@ from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId
-from stagewise.transport import tls_socket
+from stagewise.transport import tls
 from stagewise.transport.identity import Credentials
 from stagewise.transport.invitation import create_invitation
 from stagewise.transport.link import MEGABIT
@@ -157,7 +157,7 @@ async def run_worker(host: SystemHost, options: argparse.Namespace) -> None:
 
 def start_node(run_node, identity, congestion_control: str, options) -> multiprocessing.Process:
     def run_process() -> None:
-        tls_socket.CONGESTION_CONTROL = congestion_control.encode()
+        tls.CONGESTION_CONTROL = congestion_control.encode()
         run_event_loop(run_node(create_host(options.directory, identity), options))
 
     process = multiprocessing.get_context("fork").Process(target=run_process, daemon=True)
@@ -173,12 +173,16 @@ def main() -> None:
     parser.add_argument("--uplink-mbit", type=float, default=85.0)
     parser.add_argument("--downlink-mbit", type=float, default=300.0)
     parser.add_argument("--round-trip-ms", type=float, default=85.0)
+    parser.add_argument("--send-buffer-mib", type=int, default=4, help="the verifier's maximum")
     parser.add_argument("--steps", type=int, default=3)
     options, credentials = parser.parse_args(), Credentials.generate("verifier-0")
     certificate = create_invitation(credentials, CONFIG.cluster, None, "").authority_certificate
     with tempfile.TemporaryDirectory() as directory:
         options.directory = Path(directory)
         devices = [enter_new_namespace(VERIFIER_ADDRESS)]
+        Path("/proc/sys/net/ipv4/tcp_wmem").write_text(
+            f"4096 16384 {options.send_buffer_mib << 20}"
+        )
         verifier = start_node(run_verifier, credentials, options.verifier_tcp, options)
         devices.append(enter_new_namespace(WORKER_ADDRESS))
         worker = start_node(run_worker, certificate, options.worker_tcp, options)

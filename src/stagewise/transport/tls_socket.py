@@ -17,8 +17,6 @@ import time
 from collections import deque
 from collections.abc import Callable
 
-CONGESTION_CONTROL = b"bbr"
-"""With 0.1% packet loss, CUBIC leaves a tenth of a home link. See journal/real-tcp.md."""
 MIN_THREADED_BYTES = 128 * 1024
 RECORD_BYTES = 16 * 1024
 # A thread reports an incomplete frame this often, so that the connection does not look silent.
@@ -33,9 +31,6 @@ async def run_handshake(
     with tcp_socket:  # `wrap_socket` detaches it.
         tcp_socket.setblocking(False)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if sys.platform == "linux":
-            with contextlib.suppress(OSError):  # Only root can load the kernel's module.
-                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, CONGESTION_CONTROL)
         tls_socket = context.wrap_socket(
             tcp_socket,
             server_side=server_name is None,
