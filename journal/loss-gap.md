@@ -6,7 +6,7 @@ Nothing here ran at the shape of `home`, where one run takes several core-hours,
 ## Each gain, with the production code
 
 `convergence.py` in the shape of [the manual](../docs/training.md#validation-loss). `v` is the uploads' noise variance relative to the samples', after
-weighting. The mixes of codecs were set by hand, from queue models. Rows with trellis codes or the new Muon use the [rational function](rational-muon.md), and the two others the polynomials.
+weighting. The mixes of codecs were set by hand, from queue models. Rows with trellis codes or the new Muon use a draft of the [rational function](rational-muon.md) with other constants, and the two others the polynomials.
 
 | Run | `v` | Seed 0 | Seed 1 | Change |
 |---|--:|--:|--:|--:|
@@ -33,7 +33,7 @@ on two seeds, with operands of 6.3 bits and results of 3.9. `v` is from a queue 
 | **`int1.25`; 2** | 10.35, 10.4 | 0.30 | 14.2 |
 | `int1.5`; 1.7 | 11.7, 11.9 | 0.22 | 15.0 |
 
-The queue model gave 10.2 s for the last row, and so preferred it wrongly.
+The queue model gave 10.2 s for the last row, and so preferred it wrongly. The uploads of the second row, counted in one run, give `v = 0.27`.
 
 ## Ranking in a proxy
 
