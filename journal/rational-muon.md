@@ -37,7 +37,7 @@ CPU time on one virtual Zen 5 core, best of three, for a product of width 4,096,
 | The earlier int16 kernel, one run | 318 |
 | float32; int16; int8 | 190; 367; 682 |
 
-SPEED_TABLE
+One square matrix took 1.0 s, with its last product still in int16. The polynomials' 12 units take 2.6 s at the earlier kernel's rate.
 
 ## Loss
 
