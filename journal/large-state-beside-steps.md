@@ -22,6 +22,10 @@ A load downloaded, read, replayed and hashed each log in sequence, into a second
 replays in place in one pass, and hashes once. A substitute owner also got a new backup, so its first commit waited for a second
 copy of all files. It now keeps the backup. The gain of each change was not measured.
 
+`benchmarks.real_size.failover` ran once for a first stage with 20 logs, 20.7 GB in all, with AdamW and 30 microbatches. All nodes shared four cores and one disk.
+From the assignment, the download ended after 53.8 s, the load after 54.8 s, and the next commit after 74.6 s. The target of 30 s is missed.
+The replay is hidden, and the download's 0.4 GB/s is the limit.
+
 ## Measurements
 
 Four virtual cores, shared with the replayed nodes, on a machine with a load average of 8 to 39. One run each.
@@ -36,6 +40,6 @@ Four virtual cores, shared with the replayed nodes, on a machine with a load ave
 
 These steps are **slower** than [the earlier ones](real-size-with-hash-audits.md). The element-wise part of the optimizer did not change, and took
 twice as long for each parameter, so the machine probably explains much of it. Old and new code did not run alternately, so a regression is not excluded.
-The first stage's load was also too light: its replayed workers failed some requests for upload parts, and a mean of 21 contributed.
+The first stage's load was also too light: its replayed workers failed some requests for an auditor's upload, which they now answer, and a mean of 21 contributed.
 
 The sum, Muon and the store still run in sequence.
