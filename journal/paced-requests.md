@@ -33,19 +33,6 @@ Operands of 6.3 bits and results of 3.9, except at the end stages, whose results
 
 The queue model had predicted 10.2 s for the last row. It is too optimistic once the uplinks are saturated.
 
-`int1.25` became the default, for its lower loss. These runs precede that, and have `int1` with the finer rates. Seed 2, one run each:
-
-| | Step | Attempt | Longest attempt | Late workers |
-|---|--:|--:|--:|--:|
-| Quiet | 10.3 | 38.3 | 46.3 | 3 |
-| One restart in each step | 11.9 | 45.4 | 50.2 | 10 |
-| A tenth of the workers pause in their uploads | 10.6 | 43.5 | 58.3 | 61 |
-| Fibre and DSL | 14.3 | 54.0 | 67.6 | 0 |
-| Verifiers with 1 Gbit/s; three stages, seed 0 | 53.3 | 210 | 215 | 0 |
-
-By the attempts, the two disturbances leave 84% and 88% of the goodput, against a target of 90%. The quiet run's three late workers were not traced.
-At 1 Gbit/s the status named the optimizer with its storage, because the update log waited for the saturated link.
-
 `roofline.py` predicts a step as the 2.5-norm of the busiest resource's time and the latency divided by the depth.
 The exponent was chosen by hand from the queue model's 26.0, 11.1, 9.7 and 9.4 s at depths 1, 3, 4 and 5.
 It gives 9.5 s for the second row, and has been compared with no other shape.

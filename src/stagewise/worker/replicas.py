@@ -157,12 +157,6 @@ class ReplicaStore:
         weights = self._prepared[self._find_version(replica_hash), True]
         return _compute_checksums(tuple(weights.values.values())) == self._checksums[weights]
 
-    def trim_cache(self) -> None:
-        """Release the least recently used prepared weights beyond `max_cache_bytes`."""
-        sizes = [self._estimate_bytes(item.layout) for item in self._prepared.values()]
-        while sum(sizes[:-1]) > max(0, self.max_cache_bytes):
-            del sizes[0], self._prepared[next(iter(self._prepared))]
-
     def discard_prepared_weights(self) -> None:
         self._prepared = {}
 
