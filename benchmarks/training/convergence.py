@@ -114,15 +114,14 @@ class Simulation:
         keys, gradient = range(len(tokens)), None
         for codecs, executor in zip(self._codecs, executors, strict=True):
             outputs = executor.run_forward(keys, hidden, labels)
-            hidden = codecs.decode_outputs(codecs.encode_outputs(outputs, hidden))
+            hidden = codecs.decode_outputs(codecs.encode_outputs(outputs))
         for codecs in reversed(self._codecs):
             executor, key = (
                 executors[codecs.layout.stage_index],
                 (codecs.layout.stage_index, share_index),
             )
-            if (result := executor.run_backward(keys, gradient)) is not None:
-                payloads = codecs.encode_input_gradients(result, gradient)
-                gradient = codecs.decode_input_gradients(payloads)
+            if (gradient := executor.run_backward(keys, gradient)) is not None:
+                gradient = codecs.decode_input_gradients(codecs.encode_input_gradients(gradient))
             codec = codecs.get_gradient_codec(self._codec_names[share_index])
             upload = executor.compute_weight_gradient(keys)
             self._payloads[key][:] = codec.encode(upload, compute_seed(step, *key))

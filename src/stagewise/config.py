@@ -103,9 +103,10 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
 class CompressionConfig(Section, frozen=True, kw_only=True):
     """The encodings on the links between workers and verifiers."""
 
-    hand_off: Literal["float32", "bfloat16", "int8", "int6"] = "int6"
-    """`int8` has at most a quarter of the noise. It is off because its results are 60% larger. Use
-    it where links do not limit the step time. See journal/update-relative-steps.md."""
+    hand_off: Literal["float32", "bfloat16", "int8", "int7", "int6"] = "int8"
+    """`int6` is 24% smaller at no measurable loss. It is off because a stage of only attackers then
+    commits more wrong uploads in the first steps. Use it where every stage has an honest majority.
+    See journal/narrow-hand-offs.md."""
     weight_gradient: Literal[
         "auto",
         "float32",
@@ -239,6 +240,9 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     """If false, the coordinator draws the stages of honest workers, and may move them."""
     verifier_count: PositiveInt | None = None
     """Verifiers beyond `model.stage_count` are standbys. Default: one a stage, and at least 2."""
+    relays_per_stage: NonNegativeInt = 0
+    """Each adds a link of `verifier_mbit` to its stage, and a process. Use them if that link limits
+    the step. See journal/relays.md."""
     coordinator_count: PositiveInt = 1
     """All but one are standbys."""
     memory_limit_gib: PositiveFloat | None = None
@@ -256,7 +260,7 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     link_change_seconds: PositiveFloat | None = None
     """If set, each worker's link is drawn anew at random times, with this mean interval."""
     verifier_mbit: PositiveFloat = 10_000.0
-    """The rate of a verifier's link in each direction, in Mbit/s."""
+    """The rate of a verifier's or a relay's link in each direction, in Mbit/s."""
     worker_gflops: PositiveFloat | None = None
     """If set, each worker computes no faster than a device of this many GFLOP/s."""
     rate_scale: PositiveFloat = 1.0

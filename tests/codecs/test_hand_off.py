@@ -5,7 +5,7 @@ import torch
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.hand_off import HandOffCodec
 
-NAMES = ("float32", "bfloat16", "int8", "int6")
+NAMES = ("float32", "bfloat16", "int8", "int7", "int6")
 
 
 def create_tensors(token_count=32, hidden_size=256):
@@ -32,51 +32,24 @@ def test_size_and_noise_match_the_declared_values(name, shape, magnitude):
     assert torch.equal(tensors, original)
 
 
-@pytest.mark.parametrize(("name", "max_error"), [("int8", 0.02), ("int6", 0.15)])
-def test_massive_activations_do_not_add_noise_to_their_neighbours(name, max_error):
+def test_massive_activations_do_not_add_noise_to_their_neighbours():
     tensors = create_tensors(32, 576)
     tensors[:, 0, [100, 260, 507]] = 4800.0
-    assert (round_trip(name, tensors) - tensors).abs().max() < max_error
+    assert (round_trip("int8", tensors) - tensors).abs().max() < 0.02
 
 
-def test_update_of_a_fifth_of_a_step_survives_rounding():
-    inputs = round_trip("int6", create_tensors(128, 576))
-    updates = 0.7 * HandOffCodec("int6", 1, 1).relative_error * inputs.roll(1, 0)
-    decoded = round_trip("int6", inputs + updates) - inputs
+@pytest.mark.parametrize("name", ["int7", "int6"])
+def test_update_of_a_fifth_of_a_step_survives_rounding(name):
+    inputs = round_trip(name, create_tensors(128, 576))
+    updates = 0.7 * HandOffCodec(name, 1, 1).relative_error * inputs.roll(1, 0)
+    decoded = round_trip(name, inputs + updates) - inputs
     assert (decoded * updates).sum() / updates.square().sum() == pytest.approx(1, abs=0.08)
 
 
-def test_rotation_limits_the_noise_from_large_channels():
-    tensors = create_tensors(32, 576)
-    tensors[..., ::64] = 20
-    errors = round_trip("int6", tensors) - tensors
-    assert errors.norm() / tensors.norm() < HandOffCodec("int6", 1, 1).relative_error
-
-
-@pytest.mark.parametrize(("update_size", "noise_factor"), [(0, 1), (0.1, 1), (0.5, 2.5), (9, 5)])
-def test_noise_follows_the_update_and_is_known_from_the_payload(update_size, noise_factor):
-    codec, tensors = HandOffCodec("int6", 32, 256), create_tensors()
-    payloads = codec.encode(tensors, tensors + update_size * tensors.roll(1, 0), update_factor=5)
-    error = (codec.decode(payloads) - tensors).std()
-    assert error == pytest.approx(noise_factor * codec.relative_error, rel=0.1)
-    predicted = np.square(codec.measure_dither(payloads, slice(None))).mean() ** 0.5
-    assert error == pytest.approx(predicted, rel=0.01)
-
-
-def test_errors_of_equal_tokens_average_out():
-    tensors = create_tensors(1, 64).expand(3, 4096, 64)
-    errors = round_trip("int6", tensors) - tensors
-    assert errors.mean(1).std() < 2.5 * errors.std() / 4096**0.5
-
-
-def test_operands_of_another_shape_are_refused():
-    with pytest.raises(ValueError, match="operands have shape"):
-        HandOffCodec("int6", 32, 256).encode(create_tensors(), create_tensors(31))
-
-
-def test_dithering_has_no_offset_and_no_shrinkage():
+@pytest.mark.parametrize("name", ["int7", "int6"])
+def test_dithering_has_no_offset_and_no_shrinkage(name):
     tensors = create_tensors(512, 576).abs()
-    errors = round_trip("int6", tensors) - tensors
+    errors = round_trip(name, tensors) - tensors
     assert errors.mean().abs() < 2e-4
     assert (errors * tensors).mean().abs() < 2e-4
 
@@ -93,7 +66,7 @@ def test_zeros_stay_zeros(name):
     tensors = create_tensors()
     tensors[0] = 0
     tensors[2, ::3] = 0
-    if name != "int6":
+    if name not in ("int7", "int6"):
         tensors[1, :, ::3] = 0
     assert not round_trip(name, tensors)[tensors == 0].any()
 
@@ -135,16 +108,15 @@ def test_empty_batch_round_trips(name):
 
 @pytest.mark.parametrize("name", NAMES)
 @pytest.mark.parametrize("count", [1, 64])
-@pytest.mark.parametrize("value", [0.0, 5.1e33, 5.2e33, 1.7e38, -1.7e38, 1.71e38, -3.38e38, 3.4e38])
+@pytest.mark.parametrize("value", [0.0, 1.7e38, -1.7e38, 1.71e38, -3.38e38, 3.4e38])
 def test_payload_is_empty_or_decodes_to_finite_values(name, count, value):
     codec = HandOffCodec(name, 4, 64)
     tensors = torch.linspace(-1, 1, 256).view(1, 4, 64)
     tensors[0, 2, :count] = value
     payloads = codec.encode(tensors)
-    limit = {"float32": 3.5e38, "bfloat16": 3.39e38, "int6": 2**112}.get(name, 2**127)
+    limit = {"float32": 3.5e38, "bfloat16": 3.39e38}.get(name, 2**127)
     if abs(value) < limit:
-        bound, largest = codec.measure_magnitude(payloads[0]), codec.decode(payloads).abs().max()
-        assert largest <= bound <= (32 if name == "int6" else 1) * largest < np.inf
+        assert codec.measure_magnitude(payloads[0]) == codec.decode(payloads).abs().max() < np.inf
     else:
         assert payloads == [b""]
 

@@ -8,15 +8,12 @@ import torch
 import zstandard
 
 from stagewise.codecs.errors import CodecError
-from stagewise.codecs.hand_off import INTEGER_CODECS, HandOffCodec
+from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec
 from stagewise.codecs.residual import ResidualCodec
-from stagewise.codecs.stage import StageCodecs
-from stagewise.config import CompressionConfig, ModelConfig
-from stagewise.model.layout import create_layout
 
 SHAPE = (32, 256)
 HAND_OFF = HandOffCodec("int8", *SHAPE)
-CODEC = ResidualCodec(HAND_OFF)
+CODEC = ResidualCodec(HAND_OFF.format)
 
 
 def create_payloads(update_size: float, scale: float = 1.0) -> tuple[list[bytes], list[bytes]]:
@@ -74,64 +71,32 @@ def test_stream_padded_with_empty_blocks_is_refused():
 
 
 @pytest.mark.parametrize("shape", [(1, 2), (3, 6), (7, 34), (512, 256)])
-@pytest.mark.parametrize("name", INTEGER_CODECS)
+@pytest.mark.parametrize("name", BIT_COUNTS)
 def test_incompressible_payload_is_within_the_size_limit(shape, name):
     hand_off, generator = HandOffCodec(name, *shape), random.Random(0)
-    codec = ResidualCodec(hand_off)
+    codec = ResidualCodec(hand_off.format)
     payloads, references = ([generator.randbytes(hand_off.payload_size)] for _ in range(2))
     restored = codec.decompress(codec.compress(payloads, references), references)
     # Only the padding of a narrow payload can differ.
-    size = hand_off.format.header_size + hand_off.format.level_count
-    actual, expected = hand_off.view_payloads(restored + payloads).payloads[:, :size]
+    actual, expected = hand_off.view_payloads(restored + payloads).payloads
     assert actual.tobytes() == expected.tobytes()
-    assert restored == payloads or (name != "int8" and shape[0] * shape[1] % 4)
-
-
-@pytest.mark.parametrize(
-    ("stage_index", "is_forward", "update_size", "max_bit_count"),
-    [
-        (1, True, 0.2, 4.0),
-        (1, False, 0.05, 2.5),
-        (1, False, 0.2, 3.8),
-        (1, False, 1, 3.8),
-        (0, True, 1, 5.2),
-        (2, False, 1, 3.8),
-    ],
-)
-def test_default_results_are_small(stage_index, is_forward, update_size, max_bit_count):
-    model = ModelConfig(stage_count=3, layer_count=3, sequence_length=32, hidden_size=256)
-    codecs = StageCodecs(create_layout(model, stage_index), CompressionConfig())
-    values, updates = torch.randn(2, 1, *SHAPE, generator=torch.Generator().manual_seed(0))
-    operands = codecs.hand_off.decode(references := codecs.hand_off.encode(values))
-    results = operands + update_size * updates
-    if stage_index != 1:
-        operands, references = None, [b"token IDs" if is_forward else b""]
-    encode_results = codecs.encode_outputs if is_forward else codecs.encode_input_gradients
-    payloads = encode_results(results, operands)
-    compressed = codecs.residual.compress(payloads, references)
-    assert 8 * len(compressed[0]) / results.numel() < max_bit_count
-    assert codecs.residual.decompress(compressed, references) == payloads
-
-
-def test_losses_are_not_compressed():
-    codec, losses, inputs = ResidualCodec(HAND_OFF, is_last=True), [bytes(128)], [b"input"]
-    assert codec.compress(losses, inputs) == codec.decompress(losses, inputs) == losses
+    assert restored == payloads or (name != "int8" and shape[0] * shape[1] % 8)
 
 
 def test_each_omitted_bit_saves_one_bit_after_compression():
     inputs, updates = torch.randn(2, 1, *SHAPE, generator=torch.Generator().manual_seed(0))
-    for name, bit_count in (("int8", 8), ("int6", 6)):
+    for name, bit_count in BIT_COUNTS.items():
         hand_off = HandOffCodec(name, *SHAPE)
-        codec, references = ResidualCodec(hand_off), hand_off.encode(inputs)
+        codec, references = ResidualCodec(hand_off.format), hand_off.encode(inputs)
         compressed = codec.compress(outputs := hand_off.encode(inputs + 0.2 * updates), references)
         assert 8 * len(compressed[0]) / inputs.numel() < bit_count - 1.9
         assert codec.decompress(compressed, references) == outputs
 
 
-@pytest.mark.parametrize("name", INTEGER_CODECS)
+@pytest.mark.parametrize("name", BIT_COUNTS)
 def test_damaged_frame_gives_a_payload_or_a_codec_error(name):
     hand_off, generator = HandOffCodec(name, 4, 64), random.Random(0)
-    codec = ResidualCodec(hand_off)
+    codec = ResidualCodec(hand_off.format)
     references = hand_off.encode(torch.linspace(-1, 1, 256).view(1, 4, 64))
     [valid] = codec.compress(references, references)
     for index in range(20 * len(valid)):

@@ -204,10 +204,6 @@ class ReplicaCodec:
             return decode_floats(delta, "float32")
         return self._apply_on_cpu(replica, delta, allocate_floats(self._parameter_count))
 
-    def apply_delta_in_place(self, replica: Tensor, delta: Buffer, stop: int) -> None:
-        """Apply an integer delta to the blocks of `replica` that begin before index `stop`."""
-        self._apply_on_cpu(replica, self._expand_delta(delta), replica, stop)
-
     def import_delta(self, delta: Buffer, device: torch.device) -> Tensor:
         """Return a copy of `delta` on `device`, for `apply_deltas`."""
         return torch.tensor(np.frombuffer(self._expand_delta(delta), np.uint8), device=device)
@@ -270,17 +266,12 @@ class ReplicaCodec:
         check_payload_size(f"the {self.name} replica delta", len(delta), self.delta_size)
         return self._sparse.expand_payload(delta) if self._sparse else delta
 
-    def _apply_on_cpu(
-        self, replica: Tensor, delta: Buffer, output: Tensor, stop: int | None = None
-    ) -> Tensor:
+    def _apply_on_cpu(self, replica: Tensor, delta: Buffer, output: Tensor) -> Tensor:
         scales = decode_floats(memoryview(delta)[: self._scales_size], "bfloat16").numpy()
         packed = np.frombuffer(delta, np.uint8, offset=self._scales_size)
         blocks = (self._view_blocks(replica), self._view_blocks(output))
         operands = (packed, scales, self.packing.bit_count, *blocks)
-        packing = self.packing
-        if stop is not None:
-            packing = dataclasses.replace(packing, block_count=-(-stop // packing.block_size))
-        packing.process_blocks(functools.partial(_apply_range, *operands))
+        self.packing.process_blocks(functools.partial(_apply_range, *operands))
         return output
 
     def _view_blocks(self, flat: Tensor) -> np.ndarray:

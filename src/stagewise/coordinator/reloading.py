@@ -12,7 +12,7 @@ REJOIN_SECONDS = 15.0
 
 
 class AppliedChange(NamedTuple):
-    """A confirmed record after which the stages may restart."""
+    """A confirmed record after which every stage is loaded again."""
 
     record: Record
     attempt_count: int

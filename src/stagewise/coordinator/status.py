@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 
 from stagewise.config import RunConfig
-from stagewise.coordinator.bottleneck import find_bottleneck
 from stagewise.coordinator.degradation import find_worker_shortages
 from stagewise.coordinator.throughput import (
     OVERDUE_RATIO,
@@ -17,7 +16,6 @@ from stagewise.protocol.status import (
     RunState,
     RunStatus,
     StageStatus,
-    StageUsage,
     Stall,
     StepSummary,
     WorkerState,
@@ -45,10 +43,10 @@ def create_run_status(
         _create_worker_status(ledger, worker_id, live.get(worker_id))
         for worker_id in ledger.workers
     ]
-    usages = {index: report.usage for index, report in enumerate(reports) if report}
+    relay_counts = {index: item.relay_count for index, item in enumerate(reports) if item}
     stages = [
         _create_stage_status(
-            ledger, stage_index, workers, causes.get(stage_index), usages.get(stage_index)
+            ledger, stage_index, workers, causes.get(stage_index), relay_counts.get(stage_index, 0)
         )
         for stage_index in range(len(ledger.stages))
     ]
@@ -83,7 +81,6 @@ def create_run_status(
             config.optimizer, step, compute_depth(config.training, step)
         ),
         step_seconds=step_seconds,
-        bottleneck=find_bottleneck(stages, step_seconds) if run_state == "training" else None,
         validations=tuple(ledger.validations),
         ledger_length=ledger.length,
         verifier_machine_count=len(set(group_by_machine(ledger.topology.locations))) or None,
@@ -137,7 +134,7 @@ def _create_stage_status(
     stage_index: int,
     workers: Sequence[WorkerStatus],
     stall_cause: str | None,
-    usage: StageUsage | None,
+    relay_count: int,
 ) -> StageStatus:
     workers = [worker for worker in workers if worker.stage_index == stage_index]
     states = [worker.state for worker in workers]
@@ -151,7 +148,7 @@ def _create_stage_status(
         live_worker_count=sum(state not in ("offline", "evicted") for state in states),
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,
-        usage=usage,
+        relay_count=relay_count,
         audit_count=ledger.stage_audit_counts.get(stage_index, 0),
         discarded_audit_count=ledger.discarded_audit_counts.get(stage_index, 0),
     )

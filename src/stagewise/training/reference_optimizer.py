@@ -1,19 +1,10 @@
 """Both optimizers in plain PyTorch: the specification that a verifier's step is tested against."""
 
-import torch
 from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
-from stagewise.model.parameters import Role
-from stagewise.training.muon import (
-    INVERSE_FACTOR,
-    MIN_GRAM_NORM,
-    NEURON_ENERGY_FLOOR,
-    OUTPUT_RATE_FRACTION,
-    QUADRATIC,
-    SHIFT,
-)
+from stagewise.training.muon import MIN_GRAM_NORM, POLYNOMIALS
 from stagewise.training.schedule import compute_depth, compute_learning_rate
 
 
@@ -37,9 +28,6 @@ def run_reference_step(
         direction = first_moment.lerp(values, optimizer.gradient_fraction)
         if uses_muon:
             direction = _orthogonalize_matrix(direction) * (0.2 * max(weights.shape) ** 0.5)
-            direction = _equalize_neurons(direction)
-            if layout.parameters[name].role is Role.OUTPUT_PROJECTION:
-                direction *= OUTPUT_RATE_FRACTION
         else:
             variance = second_moment / (1 - optimizer.beta2 ** (step + 1))
             direction /= variance.sqrt() + optimizer.epsilon
@@ -50,16 +38,11 @@ def run_reference_step(
 def _orthogonalize_matrix(matrix: Tensor) -> Tensor:
     if matrix.shape[0] > matrix.shape[1]:
         return _orthogonalize_matrix(matrix.T).T
-    matrix = matrix.double() / (matrix @ matrix.T).norm().clamp_min(MIN_GRAM_NORM).sqrt()
-    gram, identity = matrix @ matrix.T, torch.eye(len(matrix), dtype=matrix.dtype)
-    constant, linear, square = QUADRATIC
-    function = INVERSE_FACTOR * torch.linalg.inv(gram + SHIFT * identity)
-    function += constant * identity + linear * gram + square * gram @ gram
-    return (function @ matrix).float()
-
-
-def _equalize_neurons(matrix: Tensor) -> Tensor:
-    if matrix.shape[0] == matrix.shape[1]:
-        return matrix
-    energies = matrix.square().sum(int(matrix.shape[0] > matrix.shape[1]), keepdim=True)
-    return matrix / ((energies / energies.mean()).nan_to_num(1) + NEURON_ENERGY_FLOOR).sqrt()
+    matrix = matrix / (matrix @ matrix.T).norm().clamp_min(MIN_GRAM_NORM).sqrt()
+    for slope, coefficients in POLYNOMIALS:
+        terms = [matrix @ matrix.T]
+        for *factors, square_factor in coefficients:
+            square = square_factor * terms[-1] @ terms[-1]
+            terms.append(sum(map(Tensor.mul, terms, factors), square))
+        matrix = slope * matrix + terms[-1] @ matrix
+    return matrix

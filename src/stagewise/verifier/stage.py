@@ -1,7 +1,5 @@
 """One stage on its verifier. A step is `run_flow`, `reduce_gradients` and `prepare_step`."""
 
-import asyncio
-
 import msgspec
 
 from stagewise.codecs.stage import StageCodecs
@@ -109,7 +107,6 @@ class Stage:
         admitted, gradient_sum = attempt.reduction.admitted, attempt.reduction.gradient_sum
         if gradient_sum is None:
             raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
-        start_time = asyncio.get_running_loop().time()
         attempt.release_uploads()
         attempt.reduction.gradient_sum = None  # `apply_gradient` overwrites it.
         arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
@@ -130,7 +127,6 @@ class Stage:
             ledger, update, detector_state, request.attachments, contributors
         )
         self._stored_detector, self._prepared = commit.detector, update
-        self.workers.pool.meter.optimizer_seconds += asyncio.get_running_loop().time() - start_time
         return Prepared(
             msgspec.structs.replace(
                 commit,
@@ -185,11 +181,6 @@ class Stage:
         self.workers.update_workers()
         return True
 
-    def set_config(self, config: RunConfig) -> None:
-        """Apply the settings of the optimizer and the storage. No attempt may be open."""
-        self._config = config
-        self._storage.set_config(config)
-
     def close_attempts(self) -> None:
         for attempt_id in reversed(list(self._attempts)):
             self._close_attempt(attempt_id)
@@ -209,8 +200,8 @@ class Stage:
             cause,
             workers.report_workers(),
             is_loaded=True,
-            usage=workers.pool.meter.usage,
             required_worker_count=max(required_count, self._undecided_count + 1),
+            relay_count=len(workers.relays.list_usable_names()),
             download=workers.feed.get_download_blob(),
         )
 

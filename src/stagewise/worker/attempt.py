@@ -17,11 +17,12 @@ from stagewise.protocol.worker import (
     TakeOver,
     Upload,
     WeightGradient,
+    compute_digest,
 )
 from stagewise.worker.costs import WEIGHT_GRADIENT_PASS_COUNT, PassCounter
+from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.repetition import Repetition
 from stagewise.worker.results import compute_input_gradients, compute_outputs, compute_upload
-from stagewise.worker.uploads import read_upload_part
 
 
 class WorkerAttempt:
@@ -90,10 +91,13 @@ class WorkerAttempt:
         return WeightGradient(view[: request.max_size], digest)
 
     def fetch_upload(self, request: FetchUpload, checks_digest: bool) -> WeightGradient:
-        upload = self._uploads[request.seed]
-        if request.offset + request.size >= len(upload.payload):
+        """With `checks_digest`, withhold the last byte if the upload has changed in memory."""
+        upload, stop = self._uploads[request.seed], request.offset + request.size
+        if stop >= len(upload.payload):
             del self._uploads[request.seed]
-        return read_upload_part(upload, request, checks_digest)
+            if checks_digest and compute_digest(upload.payload) != upload.digest:
+                raise DeviceFaultError("the stored upload differs from its digest")
+        return WeightGradient(upload.payload[request.offset : stop])
 
     def repeat_tasks(
         self, repetition: Repetition, tasks: Sequence[Forward | Backward | Upload]
@@ -103,7 +107,7 @@ class WorkerAttempt:
         operands = self.get_operands(keys, has_backward=not isinstance(first, Forward))
         digests = repetition.run_passes(operands, is_summed=isinstance(first, Upload))
         if isinstance(first, Upload):
-            return [repetition.compute_upload(first.upload_format).digest]
+            return [repetition.compute_upload_digest(first.upload_format)]
         return digests.input_gradients or digests.outputs
 
     def get_operands(self, keys: Sequence[int], has_backward: bool) -> Operands:

@@ -30,9 +30,8 @@ def compute_outputs(
     inputs: Sequence[bytes],
     labels: Sequence[bytes],
 ) -> list[bytes]:
-    operands = codecs.decode_inputs(inputs)
-    outputs = executor.run_forward(keys, operands, codecs.decode_labels(labels))
-    return codecs.encode_outputs(outputs.to(codecs.device), operands)
+    outputs = executor.run_forward(keys, codecs.decode_inputs(inputs), codecs.decode_labels(labels))
+    return codecs.encode_outputs(outputs.to(codecs.device))
 
 
 def compute_input_gradients(
@@ -41,10 +40,10 @@ def compute_input_gradients(
     keys: Sequence[int],
     output_gradients: Sequence[bytes],
 ) -> list[bytes]:
-    operands = codecs.decode_output_gradients(output_gradients)
-    if (gradients := executor.run_backward(keys, operands)) is None:
+    gradients = executor.run_backward(keys, codecs.decode_output_gradients(output_gradients))
+    if gradients is None:
         return [b""] * len(keys)
-    return codecs.encode_input_gradients(gradients.to(codecs.device), operands)
+    return codecs.encode_input_gradients(gradients.to(codecs.device))
 
 
 def compute_upload(
