@@ -25,7 +25,6 @@ from stagewise.testing.simulator.operations_scenarios import (
     TurnoverSimulation,
     WorkerLinkSimulation,
 )
-from stagewise.testing.simulator.relay_scenarios import RelayLossSimulation, RelaySimulation
 from stagewise.testing.simulator.simulation import Simulation
 
 SCENARIOS = {
@@ -37,8 +36,6 @@ SCENARIOS = {
     "worker-links": WorkerLinkSimulation,
     "turnover": TurnoverSimulation,
     "tight-disks": TightDiskSimulation,
-    "relays": RelaySimulation,
-    "relay-loss": RelayLossSimulation,
     "restore": RestoreSimulation,
 }
 PROGRESS_SEED_COUNT = 50

@@ -122,7 +122,7 @@ def measure_peaks(options: argparse.Namespace, stack: contextlib.ExitStack) -> d
         emulate_gpu(stack)
         stack.enter_context(tracer)
     executor, spare_bytes = StageExecutor(layout, options.device), int(options.spare_gb * 1e9)
-    engine = Engine(layout, config.compression, executor, measure_spare_bytes=lambda: spare_bytes)
+    engine = Engine(layout, config.compression, executor, options.share_size, lambda: spare_bytes)
     engine.execute_batch([messages.StrikeNotice(options.strikes, "")])
     for offset in range(0, codecs.replica.full_size - 4, CHUNK_BYTES):
         content = bytes(min(CHUNK_BYTES, codecs.replica.full_size - 4 - offset))

@@ -1,6 +1,6 @@
 """Measure one verifier of the `7b` preset under the whole load of its stage.
 
-    python -m benchmarks.real_size [--stage first] [--step-seconds 0] [--set KEY=VALUE]
+    python -m benchmarks.real_size [--stage first] [--transfer joins] [--set KEY=VALUE]
 
 A production coordinator and verifier run over TLS on loopback, with the verifier alone on its
 `--cores` if there are more. Its 30 workers replay results of the real sizes. All of them upload and
@@ -46,9 +46,14 @@ SETTINGS = (
 )
 
 
-def start_nodes(stack: contextlib.ExitStack, directory: Path, options: argparse.Namespace) -> dict:
+def start_nodes(
+    stack: contextlib.ExitStack,
+    directory: Path,
+    options: argparse.Namespace,
+    has_standby: bool = False,
+) -> dict:
     stage_index, stage_count = STAGES[options.stage]
-    coordinator, *verifiers = reserve_addresses([], 1 + stage_count, stack)
+    coordinator, *verifiers = reserve_addresses([], 1 + stage_count + has_standby, stack)
     # The last measured steps must overlap later ones.
     step_count = options.steps + MAX_STEPS_IN_FLIGHT
     shape = f"model.stage_count={stage_count}", f"model.layer_count={2 * stage_count}"
@@ -60,9 +65,11 @@ def start_nodes(stack: contextlib.ExitStack, directory: Path, options: argparse.
     )
     cores, processes = sorted(os.sched_getaffinity(0)), {}
     neighbours = [f"neighbour-{index}" for index in range(stage_count) if index != stage_index]
-    for role in ("coordinator", "verifier", *neighbours, "workers-0", "workers-1", "workers-2"):
-        arguments = (role, directory, stage_index, options.step_seconds)
-        own_cores = cores[: options.cores] if role == "verifier" else cores[options.cores :]
+    roles = ["coordinator", "verifier", *neighbours, "workers-0", "workers-1", "workers-2"]
+    for role in filter(None, [*roles, "standby" if has_standby else options.transfer]):
+        arguments = (role, directory, stage_index, options.step_seconds, options.steps // 2)
+        is_measured = role in ("verifier", "standby")
+        own_cores = cores[: options.cores] if is_measured else cores[options.cores :]
         command = ["taskset", "-c", ",".join(map(str, own_cores or cores)), sys.executable]
         command += ["-m", "benchmarks.real_size.nodes", *map(str, arguments)]
         environment = os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
@@ -103,14 +110,14 @@ def observe_steps(
     """Return the measurements of every step."""
     name, verifier = f"verifier-{stage_index}", psutil.Process(processes["verifier"].pid)
     directory = run_directory.get_bundle(name).get_node_directory(name)
-    steps, peak_disk_bytes, has_snapshot = [], 0, False
+    steps, peak_disk_bytes, has_transfer = [], 0, False
     last_time, last_counters = time.time(), dict.fromkeys(COUNTER_NAMES, 0)
     while len(steps) < step_count:
         time.sleep(0.1)
         if exited := [role for role, process in processes.items() if process.poll() is not None]:
             sys.exit(f"{exited} exited")
         peak_disk_bytes = max(peak_disk_bytes, measure_disk_bytes(directory))
-        has_snapshot |= any(run_directory.path.glob("snapshot-*"))
+        has_transfer |= any(run_directory.path.glob("transfer-*"))
         state = read_state(directory) if (directory / "probe").exists() else None
         if state and state.refusal_count > step_count:
             sys.exit(f"{state.refusal_count} attempts were refused")
@@ -122,7 +129,7 @@ def observe_steps(
                     "unix_time": summary.unix_time,
                     "seconds": round(summary.unix_time - last_time, 3),
                     **{key: round(counters[key] - last_counters[key], 2) for key in counters},
-                    "has_snapshot": has_snapshot,
+                    "has_transfer": has_transfer,
                     "admitted_count": summary.admitted_count,
                     "contributor_count": state.contributor_counts[stage_index],
                     "refusal_count": state.refusal_count,
@@ -132,21 +139,22 @@ def observe_steps(
                 }
             )
             print(json.dumps(steps[-1]), flush=True)
-            last_time, last_counters, has_snapshot = summary.unix_time, counters, False
+            (run_directory.path / f"step-{len(steps)}").touch()
+            last_time, last_counters, has_transfer = summary.unix_time, counters, False
     return steps
 
 
 def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
     median_seconds = statistics.median(
-        step["seconds"] for step in steps if not step["has_snapshot"]
+        step["seconds"] for step in steps if not step["has_transfer"]
     )
-    snapshot_seconds = max((step["seconds"] for step in steps if step["has_snapshot"]), default=0)
+    transfer_seconds = max((step["seconds"] for step in steps if step["has_transfer"]), default=0)
     estimate = estimate_requirements(run_directory.read_config(), 30)["verifier"]
     return {
         "step_seconds": [step["seconds"] for step in steps],
-        "snapshot_steps": [index for index, step in enumerate(steps) if step["has_snapshot"]],
+        "transfer_steps": [index for index, step in enumerate(steps) if step["has_transfer"]],
         "median_seconds": round(median_seconds, 2),
-        "snapshot_ratio": round(snapshot_seconds / median_seconds, 2),
+        "transfer_ratio": round(transfer_seconds / median_seconds, 2),
         **{
             key: round(statistics.mean(step[key] for step in steps), 2)
             for key in (*COUNTER_NAMES, "contributor_count")
@@ -160,14 +168,20 @@ def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
     }
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--stage", choices=STAGES, default="last")
-    parser.add_argument("--steps", type=int, default=22, help="including the warm-up")
-    parser.add_argument("--warmup-steps", type=int, default=4)
-    parser.add_argument("--step-seconds", type=float, default=8.0)
+def create_parser(description: str, stages: list[str], step_count: int) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description.splitlines()[0])
+    parser.add_argument("--stage", choices=stages, default=stages[-1])
+    parser.add_argument("--steps", type=int, default=step_count)
+    parser.add_argument("--step-seconds", type=float, default=0.0)
     parser.add_argument("--cores", type=int, default=16)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    return parser
+
+
+def main() -> None:
+    parser = create_parser(__doc__, list(STAGES), step_count=22)
+    parser.add_argument("--warmup-steps", type=int, default=4, help="the first of --steps")
+    parser.add_argument("--transfer", choices=("joins", "backup"), help="after half of --steps")
     options = parser.parse_args()
     if not 0 < options.warmup_steps < options.steps:
         parser.error("--warmup-steps must be at least 1, and less than --steps")

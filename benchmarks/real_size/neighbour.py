@@ -38,10 +38,10 @@ class ReplayedStage:
 
     stage = None
 
-    def __init__(self, measured_index, step_seconds, mark_snapshot, *arguments):
+    def __init__(self, measured_index, step_seconds, mark_transfer, *arguments):
         _, config, stage_index, _, mirror, blobs, *_ = arguments
         self._measured_index = measured_index
-        self._mark_snapshot, self._mirror, self._blobs = mark_snapshot, mirror, blobs
+        self._mark_transfer, self._mirror, self._blobs = mark_transfer, mirror, blobs
         self._stage_index, self._config = stage_index, config
         self._step_seconds, self._flow_end_time = step_seconds, 0.0
         codecs = StageCodecs(create_layout(config.model, stage_index), config.compression)
@@ -49,7 +49,8 @@ class ReplayedStage:
         self._digests = [compute_digest(payload)[:HOP_DIGEST_SIZE] for payload in self._payloads]
         sizes = estimate_stage_sizes(config, stage_index)
         self._backup, self._stored_snapshot = mirror.state.placements[stage_index].backup, None
-        is_measured = self._backup == f"verifier-{measured_index}"
+        has_standby = len(config.cluster.verifiers) > config.model.stage_count
+        is_measured = self._backup == f"verifier-{measured_index}" and not has_standby
         self._update = create_blob(sizes.update if is_measured else 1)
         self._snapshot = create_blob(sizes.snapshot if is_measured else 2)
         self._inboxes = defaultdict(Inbox)
@@ -64,7 +65,7 @@ class ReplayedStage:
             await self._store_snapshot()
 
     def follow_ledger(self):
-        """The stage has no state."""
+        self._backup = self._mirror.state.placements[self._stage_index].backup
 
     def create_report(self, activity):
         is_ready = self._get_worker_ids() and self._stored_snapshot
@@ -146,7 +147,7 @@ class ReplayedStage:
         version = ledger.committed_step_count
         blob_id = f"{ledger.attempt_count + SNAPSHOT_LIFETIME_ATTEMPTS}-{snapshot_hash}"
         self._blobs._outgoing[blob_id] = snapshot
-        with self._mark_snapshot():
+        with self._mark_transfer():
             await self._blobs._write_blobs({blob_id: b""})
             await self._blobs.replicate_in_background(blob_id, self._backup)
         self._stored_snapshot = blob_id, version
@@ -155,8 +156,17 @@ class ReplayedStage:
         return tuple(self._mirror.state.eligible_worker_ids[self._stage_index])
 
 
-def install_neighbour(measured_index: int, step_seconds: float, mark_snapshot) -> None:
-    """A real neighbour has a disk of its own, so this one discards the content of large files."""
+def ignore_free_space() -> None:
+    """The capacity checks would count files that the replayed nodes never write."""
+
+    async def measure_free_space(disk):
+        return DISK_BYTES
+
+    SystemDisk.measure_free_space = measure_free_space
+
+
+def discard_large_files() -> None:
+    """A real neighbour, or an operator, has a disk of its own."""
     write_files = SystemDisk.write_files
 
     async def write_small_files(disk, files):
@@ -167,10 +177,11 @@ def install_neighbour(measured_index: int, step_seconds: float, mark_snapshot) -
             pass
         await write_files(disk, {get_name(): b""})
 
-    async def measure_free_space(disk):
-        return DISK_BYTES
-
-    SystemDisk.measure_free_space = measure_free_space
     SystemDisk.write_files, SystemDisk.write_stream = write_small_files, discard_stream
-    node.HostedStage = functools.partial(ReplayedStage, measured_index, step_seconds, mark_snapshot)
+
+
+def install_neighbour(measured_index: int, step_seconds: float, mark_transfer) -> None:
+    ignore_free_space()
+    discard_large_files()
+    node.HostedStage = functools.partial(ReplayedStage, measured_index, step_seconds, mark_transfer)
     node.SCRUB_SECONDS = 10**6

@@ -1,5 +1,6 @@
 """The process of one role in `python -m benchmarks.real_size`."""
 
+import asyncio
 import contextlib
 import functools
 import math
@@ -7,8 +8,9 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from benchmarks.real_size.neighbour import install_neighbour
+from benchmarks.real_size.neighbour import discard_large_files, ignore_free_space, install_neighbour
 from benchmarks.real_size.timers import install_timers
+from benchmarks.real_size.transfers import TRANSFERS, wait_for_steps
 from benchmarks.real_size.workers import run_workers
 from stagewise.cli.main import main as run_command
 from stagewise.deployment.run_directory import RunDirectory
@@ -19,6 +21,8 @@ from stagewise.verifier import tasks
 from stagewise.verifier.attempt import inspection, known_answers
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.hosting import HostedStage
+
+LOAD_MARKER_NAME = "loaded"
 
 
 def replace_result(owner: object, method_name: str, result: object) -> None:
@@ -33,8 +37,8 @@ def replace_result(owner: object, method_name: str, result: object) -> None:
 
 
 @contextlib.contextmanager
-def mark_snapshot(directory: Path, role: str) -> Iterator[None]:
-    (marker := directory / f"snapshot-{role}").touch()
+def mark_transfer(directory: Path, role: str) -> Iterator[None]:
+    (marker := directory / f"transfer-{role}").touch()
     try:
         yield
     finally:
@@ -51,23 +55,50 @@ def install_verifier(directory: Path) -> None:
     store_snapshot = HostedStage._store_snapshot
 
     async def store_marked_snapshot(*arguments: object) -> None:
-        with mark_snapshot(directory, "verifier"):
+        with mark_transfer(directory, "verifier"):
             await store_snapshot(*arguments)
 
     HostedStage._store_snapshot = store_marked_snapshot
+
+
+def install_standby(directory: Path) -> None:
+    load_stage = HostedStage._load_stage
+
+    async def load_marked_stage(*arguments: object) -> object:
+        stage = await load_stage(*arguments)
+        (directory / LOAD_MARKER_NAME).touch()
+        return stage
+
+    install_verifier(directory)
+    HostedStage._load_stage = load_marked_stage
+
+
+async def run_transfer(role: str, directory: Path, stage_index: int, step_count: int) -> None:
+    discard_large_files()
+    state = await wait_for_steps(run_directory := RunDirectory(directory), step_count)
+    with mark_transfer(directory, role):
+        await TRANSFERS[role](run_directory, stage_index, state)
+    await asyncio.Event().wait()
 
 
 def main() -> None:
     role, directory, stage_index = sys.argv[1], Path(sys.argv[2]), int(sys.argv[3])
     if role.startswith("workers"):
         return run_event_loop(run_workers(RunDirectory(directory), stage_index, int(role[-1])))
-    name = "coordinator-0"
-    if role == "verifier":
+    if role in TRANSFERS:
+        return run_event_loop(run_transfer(role, directory, stage_index, int(sys.argv[5])))
+    name, config = "coordinator-0", RunDirectory(directory).read_config()
+    if len(config.cluster.verifiers) > config.model.stage_count:
+        ignore_free_space()
+    if role == "standby":
+        name = f"verifier-{config.model.stage_count}"
+        install_standby(directory)
+    elif role == "verifier":
         name = f"verifier-{stage_index}"
         install_verifier(directory)
         install_timers(directory)
     elif role.startswith("neighbour"):
-        name, marker = f"verifier-{role[-1]}", functools.partial(mark_snapshot, directory, role)
+        name, marker = f"verifier-{role[-1]}", functools.partial(mark_transfer, directory, role)
         install_neighbour(stage_index, float(sys.argv[4]), marker)
     run_command([name.partition("-")[0], str(directory / "bundles" / name)])
 

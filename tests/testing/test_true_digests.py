@@ -1,11 +1,13 @@
-"""Attackers on slow uplinks that send true digests and wrong payloads."""
+"""Attackers without admitted work that send true digests and wrong payloads."""
 
 import pytest
+import torch
 
+from stagewise.adversaries.base import WithheldResultError
 from stagewise.detection.worker_states import Origin
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.audits.probes import Probes
-from tests.testing.harness_runs import create_harness
+from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
 
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16")
 STRIKE_ATTEMPT = 10
@@ -35,3 +37,28 @@ def test_p4_probes_after_a_strike_check_the_payloads_of_a_slow_worker(monkeypatc
         harness.run_steps(STRIKE_ATTEMPT + 20)
     assert max(harness.totals.strike_counts) == (3 if target else 1)
     assert len(harness.totals.state.evictions) == bool(target)
+
+
+class NoiseAndFailedAudits:
+    """After its first strike, failed audits keep it in backoff, where it gets no admitted work."""
+
+    sends_true_digests = True
+
+    def corrupt_weight_gradient(self, gradients, context):
+        if not context.is_audit:
+            generator = torch.Generator().manual_seed(0)
+            return {name: item.normal_(generator=generator) for name, item in gradients.items()}
+        if context.strike_count:
+            raise WithheldResultError
+        return gradients
+
+
+@pytest.mark.parametrize("depth", [1, 4])
+def test_p4_probes_check_the_uploads_of_a_worker_that_fails_every_audit(depth):
+    attack = f"{__name__}:NoiseAndFailedAudits,count=3,stage=0"
+    overrides = ("local.workers_per_stage=10", "training.overlap_ramp_steps=0")
+    depth_override = f"training.max_steps_in_flight={depth}"
+    result = run_attacks(
+        [attack], *TWO_STAGES, *overrides, depth_override, start_step=5, attempt_limit=60
+    )
+    assert_evicted_without_damage(result)

@@ -21,7 +21,7 @@ from stagewise.training.snapshot import (
     encode_snapshot,
     rebuild_state,
 )
-from stagewise.training.state import StateError, apply_gradient, create_initial_state, replay_update
+from stagewise.training.state import StateError, apply_gradient, create_initial_state
 
 LAYOUT = create_layout(ModelConfig(), 0)
 COMPRESSIONS = [
@@ -132,16 +132,16 @@ def test_replica_follows_the_weights_advanced_by_two_updates(config):
 def test_log_of_another_state_is_refused():
     initial_state, updates = run_steps(CONFIGS[0], 2)
     with pytest.raises(StateError, match="version 2, expected 1"):
-        replay_update(initial_state, LAYOUT, updates[1].log)
+        rebuild_state(LAYOUT, serialize_state(initial_state), [updates[1].log])
     other_state = run_steps(RunConfig(optimizer=OptimizerConfig(learning_rate=0.5)), 1)[1][0].state
     with pytest.raises(StateError, match="does not match"):
-        replay_update(other_state, LAYOUT, updates[1].log)
+        rebuild_state(LAYOUT, serialize_state(other_state), [updates[1].log])
 
 
 def test_truncated_records_are_refused():
     initial_state, updates = run_steps(CONFIGS[0], 1)
     with pytest.raises(StateError, match="update log is malformed"):
-        replay_update(initial_state, LAYOUT, updates[0].log[:-1])
+        rebuild_state(LAYOUT, serialize_state(initial_state), [updates[0].log[:-1]])
     with pytest.raises(StateError, match="snapshot is malformed"):
         rebuild_state(LAYOUT, serialize_state(initial_state)[:-1], [])
 

@@ -57,7 +57,7 @@ def test_every_stage_of_the_7b_preset_leaves_room_in_8_gibibytes(vocabulary_size
     model = load_config(preset="7b", overrides=[f"model.vocabulary_size={vocabulary_size}"]).model
     for layout in (create_layout(model, index) for index in range(model.stage_count)):
         assert estimate_device_bytes(layout) < 6.75 * 2**30
-        assert estimate_host_bytes(layout, has_device_memory=True) < 5 * 2**30
+        assert estimate_host_bytes(layout, has_device_memory=True) < 4 * 2**30
 
 
 @pytest.mark.parametrize(

@@ -28,7 +28,7 @@ from stagewise.protocol.worker import (
 from stagewise.worker import replicas
 from stagewise.worker.costs import PassCounter
 from stagewise.worker.engine import Engine
-from stagewise.worker.memory import MAX_OFFLOADED_COUNT, count_min_device_sums
+from stagewise.worker.memory import count_min_device_sums
 
 LAYOUT = create_layout(ModelConfig(sequence_length=8, intermediate_size=401), 1)
 CODEC = ReplicaCodec(LAYOUT, CompressionConfig().weights)
@@ -52,7 +52,11 @@ def create_versions(count):
 def run_overlapping_attempts(versions, spare_bytes=0, strike_count=0):
     """Yield the replies of an engine that has four attempts open, each on its own version."""
     engine = Engine(
-        LAYOUT, CompressionConfig(), StageExecutor(LAYOUT), measure_spare_bytes=lambda: spare_bytes
+        LAYOUT,
+        CompressionConfig(),
+        StageExecutor(LAYOUT),
+        2,
+        measure_spare_bytes=lambda: spare_bytes,
     )
     engine.execute_batch([StrikeNotice(strike_count, "")])
     hand_off = torch.randn(1, 8, 64, generator=torch.Generator().manual_seed(0))
@@ -128,7 +132,7 @@ def test_large_stage_gives_the_same_results_within_its_memory(
         assert max(offloaded_counts) == 0
     else:
         assert max(device_counts) == 1 + count_min_device_sums(has_device_memory) + spare_count
-        assert max(offloaded_counts) == MAX_OFFLOADED_COUNT * has_device_memory
+        assert max(offloaded_counts) == has_device_memory
 
 
 @pytest.mark.parametrize("name", ["int0.5", "int1", "int2"])

@@ -88,7 +88,7 @@ class AttackingEngine(Engine):
                 return [self._forge_upload(request)]
             case Audit():
                 return [self._forge_audit(request)]
-            case FetchUpload():
+            case FetchUpload(is_audited=False):
                 self._finish_upload(request.attempt, request.seed, request.offset + request.size)
         return super().execute_batch(batch)
 

@@ -138,8 +138,8 @@ class _Planner:
             is_declined |= (owner, stage_index) in cluster.excess_stages
             if is_declined or owner not in cluster.capacities:
                 self._replace_owner(stage_index, default_owners[stage_index])
-        for stage_index in range(len(default_owners)):
-            self._choose_backup(stage_index)
+        for stage_index, default_owner in enumerate(default_owners):
+            self._choose_backup(stage_index, default_owner)
         return PlacementPlan(tuple(map(Placement, self._owners, self._backups)), self._shortages)
 
     def _replace_owner(self, stage_index: int, default_owner: str) -> None:
@@ -157,8 +157,11 @@ class _Planner:
         if owner := self._select_candidate(stage_index, candidates, self._find_owner_shortage):
             self._owners[stage_index] = owner
 
-    def _choose_backup(self, stage_index: int) -> None:
-        """Require another machine. Prefer a stable verifier, then the owner's nearest successor."""
+    def _choose_backup(self, stage_index: int, default_owner: str) -> None:
+        """Require another machine. Prefer a stable verifier, then the owner's nearest successor.
+
+        A substitute owner keeps the backup, because the next commit would wait for a new copy.
+        """
         cluster, names = self._cluster, list(self._cluster.machines)
         owner, previous = self._owners[stage_index], self._previous[stage_index]
         start = names.index(owner)
@@ -167,6 +170,7 @@ class _Planner:
             for name in (*names[start + 1 :], *names[:start])
             if name in cluster.capacities and can_keep_two_copies((owner, name), cluster.machines)
         ]
+        candidates.sort(key=lambda name: owner != default_owner and name != previous.backup)
         candidates.sort(key=lambda name: name not in cluster.stable and name != previous.backup)
         candidates.sort(key=lambda name: name in cluster.recently_failed)
         if backup := self._select_candidate(stage_index, candidates, self._find_holder_shortage):

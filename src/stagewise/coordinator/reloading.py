@@ -12,7 +12,7 @@ REJOIN_SECONDS = 15.0
 
 
 class AppliedChange(NamedTuple):
-    """A confirmed record after which every stage is loaded again."""
+    """A confirmed record after which the stages may restart."""
 
     record: Record
     attempt_count: int

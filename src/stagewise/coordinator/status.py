@@ -43,11 +43,8 @@ def create_run_status(
         _create_worker_status(ledger, worker_id, live.get(worker_id))
         for worker_id in ledger.workers
     ]
-    relay_counts = {index: item.relay_count for index, item in enumerate(reports) if item}
     stages = [
-        _create_stage_status(
-            ledger, stage_index, workers, causes.get(stage_index), relay_counts.get(stage_index, 0)
-        )
+        _create_stage_status(ledger, stage_index, workers, causes.get(stage_index))
         for stage_index in range(len(ledger.stages))
     ]
     eligible_counts = list(map(len, ledger.eligible_worker_ids))
@@ -134,7 +131,6 @@ def _create_stage_status(
     stage_index: int,
     workers: Sequence[WorkerStatus],
     stall_cause: str | None,
-    relay_count: int,
 ) -> StageStatus:
     workers = [worker for worker in workers if worker.stage_index == stage_index]
     states = [worker.state for worker in workers]
@@ -148,7 +144,6 @@ def _create_stage_status(
         live_worker_count=sum(state not in ("offline", "evicted") for state in states),
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,
-        relay_count=relay_count,
         audit_count=ledger.stage_audit_counts.get(stage_index, 0),
         discarded_audit_count=ledger.discarded_audit_counts.get(stage_index, 0),
     )

@@ -211,7 +211,7 @@ def _create_copy(backup: RunDirectory, directory: Path) -> None:
     count = len(config.cluster.coordinators)
     cluster = ClusterConfig(
         coordinators=addresses[:count],
-        verifiers=addresses[count:][: len(config.cluster.verifiers)],
+        verifiers=addresses[count:],
         failover_seconds=config.cluster.failover_seconds,
     )
     text = _read_portable_run_file(backup)

@@ -34,7 +34,7 @@ async def transfer_blobs(
     host = create_host(output_directory, run_directory.load_any_credentials())
     peers = Peers(host, config.cluster)
     peers.add_verifiers(verifier_addresses)
-    store = BlobStore(host, peers, OPERATOR_NAME, config)
+    store = BlobStore(host, peers, OPERATOR_NAME, config, is_background=True)
 
     async def transfer_blob(blob_id: BlobId) -> None:
         """The store checks a copied file, and downloads one that is missing or damaged."""

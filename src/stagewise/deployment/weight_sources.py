@@ -116,7 +116,7 @@ async def download_weights(
     host = create_host(staging, run_directory.load_any_credentials())
     peers = Peers(host, config.cluster)
     peers.add_verifiers(state.verifiers)
-    store = BlobStore(host, peers, OPERATOR_NAME, config)
+    store = BlobStore(host, peers, OPERATOR_NAME, config, is_background=True)
     download_slots = asyncio.Semaphore(DOWNLOAD_CONCURRENCY)
 
     export_ids = [get_export_blob_id(stage.weights_hash) for stage in stages]

@@ -42,11 +42,7 @@ class ExpectWorker(Message, frozen=True):
 
 
 class CheckRelay(Message, frozen=True):
-    """Reply with `Done` after any `RelayDelay` or close that the requests so far will cause."""
-
-
-class RelayDelay(Message, frozen=True):
-    """A notification that a fault of the relay or its links has just delayed or lost requests."""
+    """Reply with `Done` once it is certain that no relay has just delayed or lost a request."""
 
 
 class BeginAttempt(Message, frozen=True):
@@ -70,14 +66,6 @@ class CallWorker(Message, frozen=True):
     number: int
     request: RelayedRequest
     max_reply_bytes: int
-
-
-class HoldRequest(Message, frozen=True):
-    """A notification that a `CallWorker` has begun or ended a long wait for its operands."""
-
-    token: bytes
-    number: int
-    is_held: bool
 
 
 class Results(Message, frozen=True):

@@ -78,8 +78,6 @@ class StageStatus(msgspec.Struct, frozen=True):
     audit_count: int = 0
     discarded_audit_count: int = 0
     """Repetitions of its microbatches in the committed steps, and in the rolled-back ones."""
-    relay_count: int = 0
-    """The relays that its next attempt would use."""
 
 
 class StepSummary(msgspec.Struct, frozen=True):

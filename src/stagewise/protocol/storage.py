@@ -172,6 +172,8 @@ class ReadBlobChunk(Message, frozen=True):
 
     blob_id: BlobId
     offset: int
+    is_background: bool = False
+    """No step waits for the reply, as in a backup or an export."""
 
 
 class BlobChunk(Message, frozen=True):

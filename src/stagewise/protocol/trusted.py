@@ -245,7 +245,6 @@ class StageReport(msgspec.Struct, frozen=True):
     """By worker ID, the value in its last `Join`, unless that is empty."""
     download: BlobId | None = None
     """The replica that new workers download. Its ID looks like that of a pending snapshot."""
-    relay_count: int = 0
 
 
 class Capacity(msgspec.Struct, frozen=True):

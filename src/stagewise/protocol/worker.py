@@ -346,6 +346,8 @@ class FetchUpload(Message, frozen=True):
     seed: int
     offset: int
     size: int
+    is_audited: bool = False
+    """The upload is a peer's. The reply is empty if the worker no longer holds it."""
 
 
 class WeightGradient(Message, frozen=True):

@@ -67,7 +67,8 @@ class _Relay:
                 return admission.owner
             logger.info("serving stage %d for %s", self._identity.stage_index, verifier)
             self._logged_errors.clear()
-            await self._session.run(admission.timeout_seconds)
+            start_heartbeat(connection, admission.timeout_seconds)
+            await self._session.run()
             logger.info("the connection to %s closed: %s", verifier, connection.close_reason)
         except (ConnectionError, TimeoutError, RequestError) as error:
             if self._logged_errors.get(verifier) != (cause := str(error) or "it does not answer"):

@@ -20,12 +20,10 @@ from stagewise.protocol.relay import (
     EndAttempt,
     ExpectWorker,
     FetchPayload,
-    HoldRequest,
     JoinRelay,
     LoadInspector,
     Observe,
     PayloadContent,
-    RelayDelay,
     Results,
     StoredPayload,
     StorePayload,
@@ -37,16 +35,15 @@ from stagewise.relay.channel import Channel, RateRecorder
 from stagewise.relay.peers import RelayPeers
 from stagewise.relay.store import RelayError
 from stagewise.transport.connection import MAX_UNSOLICITED_FRAME_BYTES, Connection, refuse_message
-from stagewise.transport.heartbeat import start_heartbeat
 from stagewise.transport.host import Host
 
 TIMER_SECONDS = 0.05
+MIN_PAUSE_SECONDS = 0.25
+"""A shorter pause of this process is within the grace period of every deadline."""
 CHECK_LEAD_SECONDS = 1.0
-"""A channel that closed this long before a `CheckRelay` arrived can still have caused it."""
+"""A delay that ended this long before a `CheckRelay` arrived can still have caused it."""
 PING_TIMEOUT_SECONDS = 8.0
 """A ping waits behind the channel's transfers in both directions."""
-MAX_ROUND_TRIP_SECONDS = 0.5
-"""If no worker sends a byte this long after a ping, the relay's own link is at fault."""
 MAX_CLOSE_TIME_COUNT = 4096
 
 
@@ -66,17 +63,20 @@ class RelaySession:
         self._identity = identity
         self._connection = connection
         self._timeout_seconds = timeout_seconds
-        self._peers = RelayPeers(host, timeout_seconds, self._report_delay)
+        self._peers = RelayPeers(host, timeout_seconds)
         self._attempts: dict[AttemptId, RelayAttempt] = {}
         self._expected: dict[bytes, ExpectWorker] = {}
         self._close_times = deque[float](maxlen=MAX_CLOSE_TIME_COUNT)
         self._channels: dict[bytes, tuple[Channel, RateRecorder]] = {}
+        self._tick_time = asyncio.get_running_loop().time()
+        self._last_pause_time = -math.inf
         connection.handler = self._handle_verifier
 
-    async def run(self, timeout_seconds: float) -> None:
+    async def run(self) -> None:
         """Return once the connection has closed."""
-        start_heartbeat(self._connection, timeout_seconds, self._report_delay)
-        await asyncio.shield(self._connection.closed)
+        while not self._connection.is_closed:
+            await asyncio.sleep(TIMER_SECONDS)
+            self._detect_pause()
 
     def close(self) -> None:
         self._connection.close("the relay has left")
@@ -156,12 +156,8 @@ class RelaySession:
         if call.token not in self._channels:
             return WorkerReply(Failure("disconnected", "the channel has closed"), [])
         channel, recorder = self._channels[call.token]
-
-        def set_held(is_held: bool) -> None:
-            self._connection.notify(HoldRequest(call.token, call.number, is_held))
-
         reply = await channel.call_worker(
-            attempt.codecs, attempt.store, call.number, request, call.max_reply_bytes, set_held
+            attempt.codecs, attempt.store, call.number, request, call.max_reply_bytes
         )
         if isinstance(reply, Results) and isinstance(request, Forward | Backward):
             reply = attempt.store_results(request, reply)
@@ -178,19 +174,23 @@ class RelaySession:
             return (await self._connection.call(request, PayloadContent)).content
         return content
 
-    def _report_delay(self) -> None:
-        self._connection.notify(RelayDelay())
+    def _detect_pause(self) -> None:
+        previous_time, self._tick_time = self._tick_time, asyncio.get_running_loop().time()
+        if self._tick_time > previous_time + MIN_PAUSE_SECONDS:
+            self._last_pause_time = self._tick_time
 
     async def _check_health(self) -> None:
-        start_time = asyncio.get_running_loop().time() - CHECK_LEAD_SECONDS
+        self._detect_pause()
+        start_time = self._tick_time - CHECK_LEAD_SECONDS
         stores = [item.store for item in self._attempts.values()]
         fetches = [task for store in stores for task in store.fetches.values()]
         closed_count = sum(time > start_time for time in self._close_times)
         has_reached_workers = await self._ping_workers(closed_count)
         if fetches:
             await asyncio.wait(fetches)
-        if not has_reached_workers or any(item.has_failed for item in stores):
-            self._report_delay()
+        is_delayed = max(self._last_pause_time, self._peers.last_delay_time) > start_time
+        if is_delayed or not has_reached_workers or any(item.has_failed for item in stores):
+            raise RelayError(f"{self._name} has delayed or lost requests")
 
     async def _ping_workers(self, closed_count: int) -> bool:
         """Return whether half answer, counting `closed_count` more. End a session without them."""
@@ -201,16 +201,12 @@ class RelaySession:
             if not item.is_closed
         ]
         timeout_seconds = max(PING_TIMEOUT_SECONDS, self._timeout_seconds)
-        byte_count = sum(item.received_byte_count for item in connections)
-        for tick_count in range(math.ceil(timeout_seconds / TIMER_SECONDS)):
+        for _ in range(math.ceil(timeout_seconds / TIMER_SECONDS)):
             answer_count = sum(ping.done() and not ping.exception() for ping in pings)
             if 2 * answer_count >= len(pings) + closed_count:
                 return True
             if all(ping.done() for ping in pings):
                 return False
-            is_silent = byte_count == sum(item.received_byte_count for item in connections)
-            if is_silent and tick_count * TIMER_SECONDS > MAX_ROUND_TRIP_SECONDS:
-                self._report_delay()
             await asyncio.sleep(TIMER_SECONDS)
         if 2 * answer_count < len(pings):
             self._connection.close("it cannot reach most of its workers")

@@ -40,6 +40,7 @@ class BlobDownloader:
         cluster: ClusterConfig,
         chunk_bytes: int,
         progress: Counter[BlobId],
+        is_background: bool,
     ) -> None:
         self._host = host
         self._peers = peers
@@ -48,6 +49,7 @@ class BlobDownloader:
         self._chunk_bytes = chunk_bytes
         self._pending_counts: Counter[str] = Counter()
         self._progress = progress
+        self._is_background = is_background
 
     async def download_blob(self, blob_id: BlobId, source: str | None) -> None:
         """Try `source`, and then all verifiers at once, so that no silent one delays the copy.
@@ -81,7 +83,8 @@ class BlobDownloader:
         raise BlobUnavailableError(f"no reachable verifier has an intact copy of blob {blob_id}")
 
     def _request_chunk(self, name: str, blob_id: BlobId, offset: int) -> asyncio.Task[BlobChunk]:
-        return asyncio.create_task(self._fetch_chunk(name, ReadBlobChunk(blob_id, offset)))
+        request = ReadBlobChunk(blob_id, offset, self._is_background)
+        return asyncio.create_task(self._fetch_chunk(name, request))
 
     async def _fetch_chunk(self, name: str, request: ReadBlobChunk) -> BlobChunk:
         """Raises `TimeoutError` if neither this reply nor those before it are arriving."""

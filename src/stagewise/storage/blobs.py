@@ -7,6 +7,7 @@ hold a few chunks in memory.
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections import Counter, deque
@@ -55,7 +56,7 @@ from stagewise.storage.blob_progress import (
     wait_with_progress,
 )
 from stagewise.storage.errors import BlobUnavailableError
-from stagewise.storage.footprint import BACKGROUND_BYTES_PER_SECOND
+from stagewise.storage.footprint import BACKGROUND_BYTES_PER_SECOND, BACKGROUND_WRITE_COST
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
@@ -92,14 +93,17 @@ def create_blob_id(expiry: int, data: Buffer) -> BlobId:
 class BlobStore:
     """Pass every message in `BLOB_REQUESTS` to `handle_request`."""
 
-    def __init__(self, host: Host, peers: Peers, name: str, config: RunConfig) -> None:
+    def __init__(
+        self, host: Host, peers: Peers, name: str, config: RunConfig, is_background: bool = False
+    ) -> None:
+        """If `is_background`, downloads yield to the steps of their source."""
         self._host = host
         self._peers = peers
         self._name = name
         self._progress: Counter[BlobId] = Counter()
         """The chunks that were checked or downloaded."""
         self._downloader = BlobDownloader(
-            host, peers, name, config.cluster, CHUNK_BYTES, self._progress
+            host, peers, name, config.cluster, CHUNK_BYTES, self._progress, is_background
         )
         self._intact: set[BlobId] = set()
         self._unreadable: set[BlobId] = set()
@@ -157,6 +161,14 @@ class BlobStore:
                 raise _create_read_error(blob_id)
         return consumer
 
+    async def prefetch_blobs(self, blob_ids: Iterable[BlobId]) -> None:
+        """Download those that have no file, in order. A later read reports any error."""
+        with contextlib.suppress(BlobUnavailableError, OSError):
+            stored = set(await self._list_blobs())
+            for blob_id in blob_ids:
+                if blob_id not in stored and blob_id not in self._intact:
+                    await self.repair_blob(blob_id)
+
     async def repair_blob(self, blob_id: BlobId, source: str | None = None) -> None:
         """Unless this disk has an intact copy, download one, preferably from `source`.
 
@@ -182,7 +194,7 @@ class BlobStore:
 
         async def generate_parts() -> AsyncIterator[Buffer]:
             while part := await self._host.run_blocking(hash_next_part):
-                await self._yield_to_foreground(len(part))
+                await self._yield_to_foreground(BACKGROUND_WRITE_COST * len(part))
                 self._progress[expected_id] += 1
                 yield part
 
@@ -279,7 +291,7 @@ class BlobStore:
             await self._host.disk.write_files({get_blob_path(key): blobs[key] for key in blobs})
             self._intact.update(blobs)
 
-    async def _yield_to_foreground(self, size: int) -> None:
+    async def _yield_to_foreground(self, size: float) -> None:
         """Delay `size` bytes of background work, unless no step has been stored for a while."""
         now = asyncio.get_running_loop().time()
         if now < self._last_write_time + IDLE_SECONDS:
@@ -388,7 +400,8 @@ class BlobStore:
 
     async def _read_chunk(self, request: ReadBlobChunk) -> BlobChunk:
         _validate_blob_ids([request.blob_id])
-        if request.blob_id in self._background_ids and request.offset > 0:
+        is_background = request.is_background or request.blob_id in self._background_ids
+        if is_background and request.offset > 0:
             await self._yield_to_foreground(CHUNK_BYTES)
         if (blob := self._outgoing.get(request.blob_id)) is not None:
             return BlobChunk(memoryview(blob)[request.offset : request.offset + CHUNK_BYTES])

@@ -29,13 +29,16 @@ so short that a `Plan` can overtake one of an older version."""
 MIN_DELTA_COUNT = 8
 UPLOAD_BUDGET_BYTES = 2_500_000_000
 """Beyond this total, only the oldest open attempt of a stage requests uploads."""
-BACKGROUND_BYTES_PER_SECOND = 150e6
-"""At this rate, a 7B stage writes and copies its snapshot in under two minutes. TLS for one copy
-takes about a seventh of the event loop's time."""
-LARGE_STEP_SECONDS = 10
+BACKGROUND_BYTES_PER_SECOND = 200e6
+"""What a verifier sends beside its steps. A sixth of 10 Gbit/s slows them by at most a fifth."""
+BACKGROUND_WRITE_COST = 0.4
+"""Of a byte that is written to the disk, relative to one that is sent."""
+LARGE_STEP_SECONDS = 5
 """Of a stage whose snapshot takes several steps. Their updates are retained meanwhile."""
 RESERVED_UPDATE_COUNT = 16
 """Covers the open attempts, and the commits between two measurements of a disk."""
+REPLAY_READ_COUNT = 3
+"""The update logs that are read while one is replayed."""
 FLOAT32_BYTES = 4
 STATE_TENSOR_COUNT = 4
 HEAP_OVERHEAD = 0.1
@@ -101,7 +104,8 @@ def estimate_footprint(
     """Return the peak of a stage that has `worker_count` workers and retains `checkpoint_count`."""
     sizes = estimate_stage_sizes(config, stage_index)
     memory = (1 + HEAP_OVERHEAD) * _estimate_memory(config, stage_index, worker_count)
-    snapshot_step_count = 2 * sizes.snapshot / BACKGROUND_BYTES_PER_SECOND // LARGE_STEP_SECONDS
+    snapshot_seconds = (1 + BACKGROUND_WRITE_COST) * sizes.snapshot / BACKGROUND_BYTES_PER_SECOND
+    snapshot_step_count = snapshot_seconds // LARGE_STEP_SECONDS
     interval, step_count = config.storage.snapshot_interval_steps, config.training.step_count
     # The last step and each checkpoint have a snapshot and its updates. One more snapshot is of
     # step 0, and the next is complete before the previous one is deleted. A short run writes fewer.
@@ -177,7 +181,7 @@ def estimate_reserve_bytes(config: RunConfig, stage_index: int) -> int:
 def estimate_rebuild_bytes(config: RunConfig, stage_index: int) -> int:
     """Return the memory in which a stored step is replayed."""
     sizes = estimate_stage_sizes(config, stage_index)
-    return round(2 * (sizes.snapshot + sizes.update))
+    return round(sizes.snapshot + (REPLAY_READ_COUNT + 2) * sizes.update)
 
 
 def list_default_holders(config: RunConfig) -> list[set[int]]:

@@ -67,7 +67,7 @@ def compute_scalars(
 
 
 @compile_kernel(f"void(UniTuple(f4, 10), b1[::1], {', '.join(['f4[:, ::1]'] * 5)})")
-def _update_moment_range(
+def update_moment_range(
     scalars: tuple[float, ...],
     muon_mask: np.ndarray,
     values: np.ndarray,
@@ -98,6 +98,13 @@ def _update_moment_range(
                 values[block, index] /= math.sqrt(new_second[block, index]) + epsilon
 
 
+def list_moment_coefficients(scalars: StepScalars) -> tuple[np.float32, ...]:
+    """Return the first argument of `update_moment_range`."""
+    fractions = (scalars.beta1, scalars.beta2, scalars.muon_momentum, scalars.gradient_fraction)
+    rests = (1 - item for item in fractions)
+    return tuple(map(np.float32, (scalars.gradient_scale, scalars.epsilon, *fractions, *rests)))
+
+
 def update_moments(
     scalars: StepScalars, muon_mask: np.ndarray, blocks: np.ndarray, first: Tensor, second: Tensor
 ) -> tuple[Tensor, Tensor]:
@@ -107,21 +114,14 @@ def update_moments(
     blocks keep a second moment too, so that a run can change to AdamW.
     """
     results = allocate_floats(blocks.size), allocate_floats(blocks.size)
-    fractions = (scalars.beta1, scalars.beta2, scalars.muon_momentum, scalars.gradient_fraction)
-    values = (
-        scalars.gradient_scale,
-        scalars.epsilon,
-        *fractions,
-        *(1 - item for item in fractions),
-    )
-    update_range = functools.partial(_update_moment_range, tuple(map(np.float32, values)))
+    update_range = functools.partial(update_moment_range, list_moment_coefficients(scalars))
     moments = (flat.numpy().reshape(blocks.shape) for flat in (first, second, *results))
     map_row_ranges(update_range, muon_mask, blocks, *moments)
     return results
 
 
 @compile_kernel("void(f4, f4, f4, b1[::1], f4[:, ::1], f4[:, ::1])")
-def _update_weight_range(
+def update_weight_range(
     weight_scale: float,
     adam_step_size: float,
     muon_step_size: float,
@@ -141,12 +141,12 @@ def update_weights(
 ) -> None:
     """Replace the direction in `blocks` by the successor of `weights`."""
     values = (scalars.weight_scale, scalars.step_size, scalars.muon_step_size)
-    update_range = functools.partial(_update_weight_range, *map(np.float32, values))
+    update_range = functools.partial(update_weight_range, *map(np.float32, values))
     map_row_ranges(update_range, muon_mask, blocks, weights.numpy().reshape(blocks.shape))
 
 
 @compile_kernel("void(f4, f4[::1], f4[::1], f4[::1])")
-def _predict_range(
+def predict_range(
     step_count: float, previous: np.ndarray, weights: np.ndarray, output: np.ndarray
 ) -> None:
     for index in range(len(weights)):
@@ -158,6 +158,6 @@ def predict_weights(scalars: StepScalars, previous: Tensor, weights: Tensor) -> 
     if scalars.prediction_step_count == 0:
         return weights
     output = allocate_floats(len(weights))
-    predict_range = functools.partial(_predict_range, np.float32(scalars.prediction_step_count))
-    map_row_ranges(predict_range, previous.numpy(), weights.numpy(), output.numpy())
+    predict_part = functools.partial(predict_range, np.float32(scalars.prediction_step_count))
+    map_row_ranges(predict_part, previous.numpy(), weights.numpy(), output.numpy())
     return output

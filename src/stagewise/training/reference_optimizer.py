@@ -1,10 +1,11 @@
 """Both optimizers in plain PyTorch: the specification that a verifier's step is tested against."""
 
+import torch
 from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
-from stagewise.training.muon import MIN_GRAM_NORM, POLYNOMIALS
+from stagewise.training.muon import INVERSE_FACTOR, MIN_GRAM_NORM, QUADRATIC, SHIFT
 from stagewise.training.schedule import compute_depth, compute_learning_rate
 
 
@@ -38,11 +39,9 @@ def run_reference_step(
 def _orthogonalize_matrix(matrix: Tensor) -> Tensor:
     if matrix.shape[0] > matrix.shape[1]:
         return _orthogonalize_matrix(matrix.T).T
-    matrix = matrix / (matrix @ matrix.T).norm().clamp_min(MIN_GRAM_NORM).sqrt()
-    for slope, coefficients in POLYNOMIALS:
-        terms = [matrix @ matrix.T]
-        for *factors, square_factor in coefficients:
-            square = square_factor * terms[-1] @ terms[-1]
-            terms.append(sum(map(Tensor.mul, terms, factors), square))
-        matrix = slope * matrix + terms[-1] @ matrix
-    return matrix
+    matrix = matrix.double() / (matrix @ matrix.T).norm().clamp_min(MIN_GRAM_NORM).sqrt()
+    gram, identity = matrix @ matrix.T, torch.eye(len(matrix), dtype=matrix.dtype)
+    constant, linear, square = QUADRATIC
+    function = INVERSE_FACTOR * torch.linalg.inv(gram + SHIFT * identity)
+    function += constant * identity + linear * gram + square * gram @ gram
+    return (function @ matrix).float()

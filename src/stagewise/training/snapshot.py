@@ -11,13 +11,13 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 
 import msgspec
 import numpy as np
-from torch import Tensor
 
 from stagewise.codecs.floats import view_bytes
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.protocol.parts import Buffer
-from stagewise.training.state import StageState, StateError, create_state, replay_update
+from stagewise.training.replay import StateTensors, decode_update_log, replay_update
+from stagewise.training.state import StageState, StateError, create_state
 
 RANGE_SIZE = 1 << 20
 """In parameters, of 16 bytes each."""
@@ -44,14 +44,15 @@ class StateBuilder:
 
     def __init__(self, layout: StageLayout) -> None:
         self._layout = layout
-        self._tensors = [allocate_floats(layout.parameter_count) for _ in range(4)]
+        self._tensors = StateTensors(*(allocate_floats(layout.parameter_count) for _ in range(4)))
         self._range_starts: dict[int, int] = {}
         """By ascending version, the index of its first parameter."""
         self._version = 0
         self._error: str | None = None
         self._reader = self._read_snapshot()
         self._destination = next(self._reader, None)
-        self._state: StageState | None = None
+        self._hashes: tuple[str, str] | None = None
+        """Of the weights and the replica, according to the last log."""
 
     def append_chunk(self, chunk: Buffer) -> None:
         """Accept any bytes. The other methods raise `StateError` if these are no snapshot."""
@@ -66,23 +67,21 @@ class StateBuilder:
 
     def replay_log(self, log: Buffer) -> None:
         self._check_snapshot()
-        weights, first_moment, second_moment, replica = self._tensors
-        previous = StageState(self._version, weights, first_moment, second_moment, replica, "", "")
-        self._version += 1
-        starts = [start for key, start in self._range_starts.items() if key >= self._version]
-        state = replay_update(previous, self._layout, log, checks_hashes=not starts)
-        self._state, self._tensors = None if starts else state, _list_tensors(state)
-        if starts:
-            if state.replica is state.weights:
-                self._tensors[-1] = state.replica.clone()
-            for tensor, stored in zip(self._tensors, _list_tensors(previous), strict=True):
-                tensor[starts[0] :] = stored[starts[0] :]
+        update = decode_update_log(log, self._version + 1)
+        starts = (start for key, start in self._range_starts.items() if key >= update.version)
+        stop = next(starts, self._layout.parameter_count)
+        replay_update(self._tensors, self._layout, update, stop)
+        self._version, self._hashes = update.version, (update.weights_hash, update.replica_hash)
 
     def get_state(self) -> StageState:
+        """Check the tensors against the last log. The result owns them, so no log may follow."""
         self._check_snapshot()
         if (last_version := max(self._range_starts)) > self._version:
             raise StateError(f"the snapshot needs the update logs up to version {last_version}")
-        return self._state or create_state(self._version, *self._tensors)
+        state = create_state(version := self._version, *self._tensors)
+        if self._hashes not in (None, (state.weights_hash, state.replica_hash)):
+            raise StateError(f"the replay of version {version} does not match the logged hashes")
+        return state
 
     def _check_snapshot(self) -> None:
         if self._error or self._destination is not None:
@@ -136,12 +135,9 @@ def rebuild_state(layout: StageLayout, snapshot: Buffer, logs: Iterable[Buffer])
     return builder.get_state()
 
 
-def _list_tensors(state: StageState) -> list[Tensor]:
-    return [state.weights, state.first_moment, state.second_moment, state.replica]
-
-
 def _encode_range(state: StageState, start: int) -> Buffer:
-    parts = [tensor[start : start + RANGE_SIZE] for tensor in _list_tensors(state)]
+    tensors = state.weights, state.first_moment, state.second_moment, state.replica
+    parts = [tensor[start : start + RANGE_SIZE] for tensor in tensors]
     header = _RANGE_HEADER.pack(state.version, len(parts[0]))
     prefix = b"" if start else bytes([FORMAT_VERSION])
     buffers: list[Buffer] = [prefix + header, *map(view_bytes, parts)]

@@ -19,7 +19,7 @@ from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_bytes, allocate_floats, concatenate_buffers
-from stagewise.protocol.parts import Buffer, encode_parts
+from stagewise.protocol.parts import encode_parts
 from stagewise.training.muon import create_muon_mask, orthogonalize_matrices
 from stagewise.training.optimizer import (
     StepScalars,
@@ -58,7 +58,7 @@ class StateUpdate:
     replica_delta: memoryview
 
 
-class _UpdateLog(msgspec.Struct):
+class UpdateLog(msgspec.Struct):
     format_version: Literal[1, 2]
     version: int
     """The version of the resulting state, whose hashes follow."""
@@ -116,7 +116,7 @@ def apply_gradient(
         del replica  # The next allocation reuses its memory.
         replica = codec.apply_delta(state.replica, delta)
     result = create_state(state.version + 1, weights, *moments, replica)
-    log = _UpdateLog(
+    log = UpdateLog(
         format_version=2,
         version=result.version,
         weights_hash=result.weights_hash,
@@ -130,64 +130,23 @@ def apply_gradient(
     return StateUpdate(result, concatenate_buffers(encode_parts(log)), delta)
 
 
-def replay_update(
-    state: StageState, layout: StageLayout, log: Buffer, checks_hashes: bool = True
-) -> StageState:
-    """Return the state that `log` produced from `state`, checked against the logged hashes.
-
-    Each parameter of the result must depend on no other parameter of `state`: see `snapshot`.
-    """
-    try:
-        update = msgspec.msgpack.decode(log, type=_UpdateLog)
-    except msgspec.DecodeError as error:
-        raise StateError(f"the update log is malformed: {error}") from error
-    if update.version != state.version + 1:
-        raise StateError(f"the log has version {update.version}, expected {state.version + 1}")
-    weights = allocate_floats(len(state.weights))
-    _, moments = _run_optimizer(
-        state, layout, update.scalars, update.gradient_type, weights, update.gradient
-    )
-    if update.replica_codec == "float32":
-        replica = predict_weights(update.scalars, state.weights, weights)
-    else:
-        codec = ReplicaCodec(layout, update.replica_codec)
-        replica = codec.apply_delta(state.replica, update.replica_delta)
-    result = create_state(update.version, weights, *moments, replica)
-    hashes = (result.weights_hash, result.replica_hash)
-    if checks_hashes and hashes != (update.weights_hash, update.replica_hash):
-        raise StateError(f"the replay of version {update.version} does not match the logged hashes")
-    return result
-
-
 def _run_optimizer(
     state: StageState,
     layout: StageLayout,
     scalars: StepScalars,
     value_type: ValueType,
     buffer: Tensor,
-    logged_payload: memoryview | None = None,
 ) -> tuple[np.ndarray, tuple[Tensor, Tensor]]:
-    """Write the new weights to `buffer`, and return the payload for the log and the new moments.
-
-    Without `logged_payload`, `buffer` must hold the gradient.
-    """
+    """Replace the gradient in `buffer` by the new weights. Return the payload and the moments."""
     mask = create_muon_mask(layout, scalars.uses_muon)
     codec = UpdateCodec(value_type, mask, len(buffer))
-    if logged_payload is not None and len(logged_payload) != codec.payload_size:
-        raise StateError(
-            f"the gradient has {len(logged_payload)} bytes, expected {codec.payload_size}"
-        )
     blocks = buffer.numpy().reshape(len(mask), -1)
-    if logged_payload is None:
-        codec.encode_field(GRADIENT_FIELD, blocks, payload := allocate_bytes(codec.payload_size))
-    else:
-        payload = np.frombuffer(logged_payload, np.uint8)
+    codec.encode_field(GRADIENT_FIELD, blocks, payload := allocate_bytes(codec.payload_size))
     codec.decode_field(GRADIENT_FIELD, payload, blocks)
     moments = update_moments(scalars, mask, blocks, state.first_moment, state.second_moment)
     if scalars.uses_muon:
-        if logged_payload is None:
-            orthogonalize_matrices(layout, buffer.numpy(), allows_int16=value_type != "float32")
-            codec.encode_field(DIRECTION_FIELD, blocks, payload)
+        orthogonalize_matrices(layout, buffer.numpy(), allows_integers=value_type != "float32")
+        codec.encode_field(DIRECTION_FIELD, blocks, payload)
         codec.decode_field(DIRECTION_FIELD, payload, blocks)
     update_weights(scalars, mask, blocks, state.weights)
     return payload, moments

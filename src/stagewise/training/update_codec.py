@@ -60,7 +60,7 @@ def _encode_range(
         create_input_type(types.uint8, 2),
     )
 )
-def _decode_range(
+def decode_range(
     field: int, muon_mask: np.ndarray, values: np.ndarray, bounds: np.ndarray, codes: np.ndarray
 ) -> None:
     for block in range(len(values)):
@@ -95,14 +95,23 @@ class UpdateCodec:
             payload.view(np.float32).reshape(-1, *blocks.shape)[field] = blocks
 
     def decode_field(self, field: int, payload: np.ndarray, blocks: np.ndarray) -> None:
+        """Round `blocks` as `encode_field` has stored them in `payload`."""
         if self._value_type == "int8":
-            bounds, codes = self._split_payload(payload)
-            decode_range = functools.partial(_decode_range, field)
-            # A payload inside a log may be unaligned.
-            map_row_ranges(decode_range, self._muon_mask, blocks, bounds.copy(), codes)
-        else:
-            data = payload.reshape(self._field_count, -1)[field].data
-            blocks[:] = decode_floats(data, self._value_type).numpy().reshape(blocks.shape)
+            decode_part = functools.partial(decode_range, field)
+            map_row_ranges(decode_part, self._muon_mask, blocks, *self._split_payload(payload))
+
+    def view_fields(self, payload: memoryview) -> tuple[np.ndarray, ...]:
+        """Return the bounds, codes, gradient and direction by block. Absent ones are empty."""
+        shape = len(self._muon_mask), 0
+        bounds, codes, absent = (
+            np.empty(shape, item) for item in (np.uint16, np.uint8, np.float32)
+        )
+        if self._value_type == "int8":
+            bounds, codes = self._split_payload(np.frombuffer(payload, np.uint8))
+            return bounds.copy(), codes, absent, absent  # A payload in a log may be unaligned.
+        values = decode_floats(payload, self._value_type).numpy()
+        gradient, *rest = values.reshape(self._field_count, shape[0], -1)
+        return bounds, codes, gradient, rest[0] if rest else absent
 
     def _split_payload(self, payload: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         block_count = len(self._muon_mask)

@@ -9,6 +9,7 @@ import asyncio
 import itertools
 import logging
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeGuard
@@ -21,6 +22,7 @@ from stagewise.model.huggingface import compute_checkpoint_fingerprint
 from stagewise.model.layout import StageLayout
 from stagewise.model.metadata import encode_checkpoint_metadata, read_checkpoint_metadata
 from stagewise.protocol.base import RequestError
+from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import (
     AttemptId,
     BlobId,
@@ -31,8 +33,10 @@ from stagewise.protocol.records import (
 )
 from stagewise.protocol.settings import hash_config
 from stagewise.storage.blob_id import get_blob_expiry
+from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
+from stagewise.storage.footprint import REPLAY_READ_COUNT
 from stagewise.storage.ledger_contents import StoredStage
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.training.snapshot import StateBuilder, encode_snapshot
@@ -85,6 +89,9 @@ class StageStorage:
         self._settings_hash = hash_config(config)
         self._store_deadline = math.inf
 
+    def set_config(self, config: RunConfig) -> None:
+        self._config, self._settings_hash = config, hash_config(config)
+
     def is_store_overdue(self) -> bool:
         return asyncio.get_running_loop().time() > self._store_deadline
 
@@ -96,10 +103,7 @@ class StageStorage:
         run_blocking = self._host.run_blocking
         if stored is None:
             return await run_blocking(self._create_initial_state)
-        builder = await self._blobs.stream_blob(stored.snapshot, lambda: StateBuilder(self._layout))
-        for blob_id in stored.updates:
-            await run_blocking(builder.replay_log, await self._blobs.fetch_blob(blob_id))
-        state = await run_blocking(builder.get_state)
+        state = await run_blocking((await self._replay_chain(stored)).get_state)
         if not is_same_version(state, stored):
             raise StateError(
                 f"the stored state rebuilds to weights {state.weights_hash}, and the ledger "
@@ -249,6 +253,22 @@ class StageStorage:
                 placement.holders,
                 self._discarded_step_count,
             )
+
+    async def _replay_chain(self, stored: StoredStage) -> StateBuilder:
+        """Overlap the downloads, the reads and the replay."""
+        blobs, reads = self._blobs, deque[asyncio.Task[Buffer]]()
+        prefetch = asyncio.create_task(blobs.prefetch_blobs(stored.blob_ids))
+        new_reads = (asyncio.create_task(blobs.fetch_blob(blob_id)) for blob_id in stored.updates)
+        try:
+            builder = await blobs.stream_blob(stored.snapshot, lambda: StateBuilder(self._layout))
+            reads.extend(itertools.islice(new_reads, REPLAY_READ_COUNT))
+            while reads:
+                log = await reads.popleft()
+                reads.extend(itertools.islice(new_reads, 1))
+                await self._host.run_blocking(builder.replay_log, log)
+        finally:
+            cancel_tasks([prefetch, *reads])
+        return builder
 
     def _choose_expiry(self, ledger: LedgerState) -> int:
         """Double the lifetime if the last snapshot expired before its adoption."""

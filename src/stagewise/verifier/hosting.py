@@ -15,6 +15,7 @@ from stagewise.model.errors import CheckpointError
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.records import AttemptId, Placement
+from stagewise.protocol.settings import REVISION_KEY, SettingValues, get_shared_settings
 from stagewise.protocol.status import LOADING_CAUSE
 from stagewise.protocol.trusted import (
     Abort,
@@ -35,7 +36,7 @@ from stagewise.transport.host import Host
 from stagewise.transport.identity import derive_secret
 from stagewise.transport.inline import select_compute_host
 from stagewise.verifier.attempt.flow import Inbox, Sender
-from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage
+from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage, is_same_version
 from stagewise.verifier.failures import REMOTE_ERRORS, describe_error, get_first_error
 from stagewise.verifier.scheduling.replica_feed import DeltaHistory
 from stagewise.verifier.stage import Stage, is_attempt_open
@@ -45,6 +46,19 @@ logger = logging.getLogger(__name__)
 RETRY_SECONDS = 0.5
 REPAIR_SECONDS = 5.0
 INITIAL_SNAPSHOT_CAUSE = "storing the initial state on two machines"
+IN_PLACE_KEY_PREFIXES = (
+    "optimizer.",
+    "storage.",
+    "training.step_count",
+    "training.min_admitted_fraction",
+    "training.overlap_ramp_steps",
+    "training.max_sample_retries",
+    "training.validation_",
+    "scheduling.rebalance_seconds",
+    REVISION_KEY,
+)
+"""Only the coordinator, the optimizer and the storage read these. A change of another key restarts
+the stage on the state that it has in memory, and its workers reconnect."""
 
 
 class HostedStage:
@@ -62,7 +76,11 @@ class HostedStage:
         on_failure: Callable[[BaseException, bool], None],
     ) -> None:
         self._config = config
-        self._generation = _get_generation(mirror.state)
+        self._settings_hash = mirror.state.settings_hash
+        self._discarded_step_count = mirror.state.discarded_step_count
+        """Changes with each rollback."""
+        self._retained_state: StageState | None = None
+        """Of a stage that restarts only to apply new settings."""
         self._layout = create_layout(mirror.state.resolve_config(config).model, stage_index)
         upload_cost = MULTIPLICATIONS_PER_VALUE * self._layout.parameter_count
         self._host = select_compute_host(host, upload_cost)
@@ -174,7 +192,17 @@ class HostedStage:
     def _update_stage(self, stage: Stage) -> bool:
         """Let `stage` adopt what the ledger confirms. Return False if it must be loaded again."""
         ledger = self._ledger
-        return self._generation == _get_generation(ledger) and stage.follow_ledger(ledger)
+        is_rolled_back = self._discarded_step_count != ledger.discarded_step_count
+        if is_rolled_back or not stage.follow_ledger(ledger):
+            return False
+        if self._settings_hash != ledger.settings_hash:
+            config = ledger.resolve_config(self._config)
+            if _get_session_settings(config) != _get_session_settings(self._config):
+                self._retained_state = stage.state
+                return False
+            self._config, self._settings_hash = config, ledger.settings_hash
+            stage.set_config(config)
+        return True
 
     def _get_stage(self, request: StageMessage) -> Stage:
         if not is_attempt_open(request.attempt, self._ledger):
@@ -200,7 +228,10 @@ class HostedStage:
 
     async def _load_and_serve(self) -> None:
         self._config = self._ledger.resolve_config(self._config)
-        self._generation = _get_generation(self._ledger)
+        if self._discarded_step_count != self._ledger.discarded_step_count:
+            self._retained_state = None
+        self._settings_hash = self._ledger.settings_hash
+        self._discarded_step_count = self._ledger.discarded_step_count
         storage = self._storage = StageStorage(
             self._host, self._config, self._layout, self._blobs, self._ledger.discarded_step_count
         )
@@ -232,14 +263,17 @@ class HostedStage:
             self._ledger.stages[stage_index],
             self._ledger.detectors[stage_index],
         )
-        state = await storage.load_state(stored)
+        state, self._retained_state = self._retained_state, None
+        if state is None or stored is None or not is_same_version(state, stored):
+            del state  # The load reuses its memory.
+            state = await storage.load_state(stored)
+            logger.info("stage %d is loaded at version %d", stage_index, state.version)
         detector_state = await storage.load_detector(detector_blob)
         detector = await self._host.run_blocking(
             StageDetector, self._layout, self._config, self._secret, detector_state
         )
         if detector_blob in self._ledger.stale_detectors:
             detector.reset_baselines()
-        logger.info("stage %d is loaded at version %d", stage_index, state.version)
         return Stage(
             self._host, self._config, self._layout, storage, state, detector, detector_blob
         )
@@ -313,6 +347,7 @@ class HostedStage:
             await self._has_changed.wait()
 
 
-def _get_generation(ledger: LedgerState) -> tuple[str, int]:
-    """Return a value that changes with the settings and with each rollback."""
-    return ledger.settings_hash, ledger.discarded_step_count
+def _get_session_settings(config: RunConfig) -> SettingValues:
+    """Return the settings with which the detector and the workers' sessions are created."""
+    values = get_shared_settings(config)
+    return {key: values[key] for key in values if not key.startswith(IN_PLACE_KEY_PREFIXES)}

@@ -181,6 +181,11 @@ class Stage:
         self.workers.update_workers()
         return True
 
+    def set_config(self, config: RunConfig) -> None:
+        """Apply the settings of the optimizer and the storage. No attempt may be open."""
+        self._config = config
+        self._storage.set_config(config)
+
     def close_attempts(self) -> None:
         for attempt_id in reversed(list(self._attempts)):
             self._close_attempt(attempt_id)
@@ -201,7 +206,6 @@ class Stage:
             workers.report_workers(),
             is_loaded=True,
             required_worker_count=max(required_count, self._undecided_count + 1),
-            relay_count=len(workers.relays.list_usable_names()),
             download=workers.feed.get_download_blob(),
         )
 

@@ -221,30 +221,37 @@ class StageTasks:
         return claim
 
     async def fetch_upload(self, link: WorkerLink, claim: UploadClaim) -> bool:
-        """Complete `claim.payload`. Return whether it has arrived, and has the claimed digest."""
+        """Complete `claim.payload`. Return whether it has arrived, and has the claimed digest.
+
+        `link` is the claimant, or an auditor that has sent the same digest and sends all bytes.
+        """
         size = self.codecs.get_gradient_codec(claim.upload_format.codec).payload_size
-        stride, seed = len(claim.payload), claim.upload_format.seed
+        origin, seed = claim.origin, claim.upload_format.seed
+        start = stride = len(claim.payload)
+        if is_audited := link.worker_id != claim.worker_id:
+            origin, start = claim.reviews[link.worker_id].origin, 0
+            stride = link.timing.compute_slice_size(link.timing.uplink)
         payload = (array := allocate_bytes(size)).data
         if size >= REUSE_MIN_BYTES:  # Page faults would otherwise stall the event loop.
             await self.host.run_blocking(array[:: mmap.PAGESIZE].fill, 0)
-        payload[:stride] = claim.payload
+        payload[:start] = claim.payload[:start]
         fetches = {
             offset: self.send_task(
                 link,
-                FetchUpload(self.attempt, seed, offset, stride),
+                FetchUpload(self.attempt, seed, offset, stride, is_audited),
                 WeightGradient,
                 RequestCost(RequestKind.TRANSFER, reply_size=min(stride, size - offset)),
                 Queue.UPLOADS,
             )
-            for offset in range(stride, size, stride)
+            for offset in range(start, size, stride)
         }
         try:
             # Each part is checked and released on arrival, so that parts cannot accumulate.
             for offset in list(fetches):
                 reply, part = await fetches.pop(offset), payload[offset : offset + stride]
-                if not (
-                    reply and self.check_sizes(link, claim.origin, [reply.payload], [len(part)])
-                ):
+                if reply is None or (is_audited and not reply.payload):
+                    return False
+                if not self.check_sizes(link, origin, [reply.payload], [len(part)]):
                     return False
                 part[:] = reply.payload
         finally:
@@ -252,7 +259,7 @@ class StageTasks:
                 fetch.cancel()
         if await self.host.run_blocking(compute_digest, payload) != claim.digest:
             detail = "its upload did not have the digest that it had sent"
-            self.pool.strikes.add_strike(link.worker_id, claim.origin, "malformed", detail)
+            self.pool.strikes.add_strike(link.worker_id, origin, "malformed", detail)
             return False
         claim.payload = payload
         return True

@@ -17,12 +17,11 @@ from stagewise.protocol.worker import (
     TakeOver,
     Upload,
     WeightGradient,
-    compute_digest,
 )
 from stagewise.worker.costs import WEIGHT_GRADIENT_PASS_COUNT, PassCounter
-from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.repetition import Repetition
 from stagewise.worker.results import compute_input_gradients, compute_outputs, compute_upload
+from stagewise.worker.uploads import read_upload_part
 
 
 class WorkerAttempt:
@@ -91,13 +90,10 @@ class WorkerAttempt:
         return WeightGradient(view[: request.max_size], digest)
 
     def fetch_upload(self, request: FetchUpload, checks_digest: bool) -> WeightGradient:
-        """With `checks_digest`, withhold the last byte if the upload has changed in memory."""
-        upload, stop = self._uploads[request.seed], request.offset + request.size
-        if stop >= len(upload.payload):
+        upload = self._uploads[request.seed]
+        if request.offset + request.size >= len(upload.payload):
             del self._uploads[request.seed]
-            if checks_digest and compute_digest(upload.payload) != upload.digest:
-                raise DeviceFaultError("the stored upload differs from its digest")
-        return WeightGradient(upload.payload[request.offset : stop])
+        return read_upload_part(upload, request, checks_digest)
 
     def repeat_tasks(
         self, repetition: Repetition, tasks: Sequence[Forward | Backward | Upload]
@@ -107,7 +103,7 @@ class WorkerAttempt:
         operands = self.get_operands(keys, has_backward=not isinstance(first, Forward))
         digests = repetition.run_passes(operands, is_summed=isinstance(first, Upload))
         if isinstance(first, Upload):
-            return [repetition.compute_upload_digest(first.upload_format)]
+            return [repetition.compute_upload(first.upload_format).digest]
         return digests.input_gradients or digests.outputs
 
     def get_operands(self, keys: Sequence[int], has_backward: bool) -> Operands:

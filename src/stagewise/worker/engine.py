@@ -47,12 +47,13 @@ from stagewise.worker.attempt import WorkerAttempt
 from stagewise.worker.costs import SELF_TEST_PASS_COUNT, PassCounter
 from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.health import DeviceHealth
-from stagewise.worker.memory import MAX_OFFLOADED_COUNT, count_min_device_sums
+from stagewise.worker.memory import count_min_device_sums, count_offloaded_sums
 from stagewise.worker.partial_sums import evict_sum
 from stagewise.worker.repetition import MAX_BATCH_TOKEN_COUNT, Repetition
 from stagewise.worker.replicas import ReplicaStore
 from stagewise.worker.results import create_codecs, format_results
 from stagewise.worker.self_test import SelfTest
+from stagewise.worker.uploads import AuditedUploads
 
 logger = logging.getLogger(__name__)
 
@@ -117,6 +118,7 @@ class Engine:
         self._self_test = SelfTest(executor, compression)
         self._attempts: dict[AttemptId, WorkerAttempt] = {}
         self._audit_sum: _AuditSum | None = None
+        self._audited_uploads = AuditedUploads(max_size=layout.parameter_count)
         self._strike_count = 0
         self._loaded_executor = executor
         """The only one with weights, so that `_replicas` can release any others."""
@@ -187,9 +189,11 @@ class Engine:
                 self._load_attempt(request.attempt, is_summing=True).add_gradient(request)
             case Upload():
                 return self._compute_upload(request)
+            case FetchUpload(is_audited=True):
+                return self._audited_uploads.fetch_upload(request, self._strike_count > 0)
             case FetchUpload():
                 attempt = self._get_attempt(request.attempt)
-                return attempt.fetch_upload(request, checks_digest=self._strike_count > 0)
+                return attempt.fetch_upload(request, self._strike_count > 0)
             case Audit():
                 return self._run_audit(request)
             case DeltaPart():
@@ -286,6 +290,8 @@ class Engine:
             return [self._create_repetition() for _ in range(count)]
         if request.summed_count == 0:
             repetitions = [self._create_repetition() for _ in range(count)]
+            # Two open sums would replace each other on a small GPU at every microbatch.
+            repetitions[-1].defers_sum = count > 1 and self._replicas.is_large
             self._audit_sum = _AuditSum(request.attempt, request.replica_hash, repetitions)
         audit_sum = self._audit_sum
         if audit_sum is not None and audit_sum[:2] == (request.attempt, request.replica_hash):
@@ -297,11 +303,14 @@ class Engine:
 
     def _repeat_audit(self, repetition: Repetition, request: Audit, is_second: bool) -> list[bytes]:
         is_summed = request.summed_count is not None
-        self._load_weights(repetition.executor, request.replica_hash, is_summed, is_second)
+        is_summing = (is_summed and not repetition.defers_sum) or request.upload_format is not None
+        self._load_weights(repetition.executor, request.replica_hash, is_summing, is_second)
         outputs, input_gradients = repetition.run_passes(request.operands, is_summed)
         if request.upload_format is None:
             return [*outputs, *input_gradients]
-        return [*outputs, *input_gradients, repetition.compute_upload_digest(request.upload_format)]
+        upload = repetition.compute_upload(request.upload_format)
+        self._audited_uploads.add_upload(request.attempt, request.upload_format.seed, upload)
+        return [*outputs, *input_gradients, upload.digest]
 
     def _create_repetition(self) -> Repetition:
         return Repetition(self._executor.create_sibling(), self.codecs, self.counter)
@@ -360,11 +369,17 @@ class Engine:
         self._loaded_executor = executor
         if self._replicas.is_large:
             incoming, sum_bytes = executor if is_summing else None, self.codecs.replica.full_size
-            max_offloaded_count = MAX_OFFLOADED_COUNT * self._has_device_memory
+            max_offloaded_count = count_offloaded_sums(
+                self.codecs.layout, self.estimated_share_size
+            )
             unused_bytes = self._measure_unused_bytes(incoming)
             while unused_bytes < 0:
-                evict_sum(incoming, *self._list_executors(), max_offloaded_count)
+                evict_sum(
+                    incoming, *self._list_executors(), max_offloaded_count * self._has_device_memory
+                )
                 unused_bytes += sum_bytes
+            if not self._has_device_memory:  # The buffer of a released sum stays resident.
+                unused_bytes = min(unused_bytes, self._measure_spare_bytes())
             self._replicas.max_cache_bytes = unused_bytes
         executor.load_weights(self._replicas.prepare_weights(replica_hash, executor, is_second))
 

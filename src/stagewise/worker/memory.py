@@ -2,6 +2,9 @@
 
 import math
 
+from msgspec.structs import replace
+
+from stagewise.model.blocks import HEAD_CHUNK_SIZE
 from stagewise.model.layout import StageLayout
 from stagewise.model.memory import (
     MAX_SAVED_BYTES,
@@ -12,15 +15,28 @@ from stagewise.model.memory import (
     estimate_share_bytes,
 )
 
-MAX_OFFLOADED_COUNT = 2
-"""The partial sums that wait in system memory. An audit has two if the worker has a strike."""
+SELF_TEST_BYTES_PER_PARAMETER = 14
+"""The reference back end's weights, prepared weights, gradient and temporaries."""
 MAX_RETAINED_HEAP_BYTES = 400_000_000
 """Freed buffers that stay resident. See journal/worker-memory.md."""
 
 
 def count_min_device_sums(has_device_memory: bool) -> int:
-    """A GPU needs room for one partial sum. Any other device holds the offloaded ones itself."""
-    return 1 if has_device_memory else 1 + MAX_OFFLOADED_COUNT
+    """A worker holds an audit's sum and its own. A GPU offloads one to system memory."""
+    return 1 if has_device_memory else 2
+
+
+def count_offloaded_sums(layout: StageLayout, max_share_size: int) -> int:
+    """Further sums use the part of the memory that `estimate_max_share_size` leaves."""
+    return 1 + estimate_share_bytes(layout, max_share_size) * 3 // 4 // (4 * layout.parameter_count)
+
+
+def create_self_test_layout(layout: StageLayout) -> StageLayout:
+    """Keep one layer, and one chunk of the vocabulary with its remainder."""
+    size = layout.model.vocabulary_size
+    size = min(size, HEAD_CHUNK_SIZE + (size % HEAD_CHUNK_SIZE or HEAD_CHUNK_SIZE))
+    model = replace(layout.model, vocabulary_size=size)
+    return StageLayout(model, layout.stage_index, layout.layer_indices[:1])
 
 
 def estimate_prepared_bytes(layout: StageLayout, has_device_memory: bool = True) -> int:
@@ -46,15 +62,13 @@ def estimate_device_bytes(layout: StageLayout) -> int:
 
 
 def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
-    """Return the system memory that is independent of the share.
-
-    Loading the saved replica takes as much as the offloaded sums, which do not exist then.
-    """
-    upload_bytes = layout.parameter_count
+    """Return the system memory that is independent of the share."""
+    upload_bytes = 2 * layout.parameter_count  # Its own, and the audited ones.
     heap_bytes = min(layout.parameter_count, MAX_RETAINED_HEAP_BYTES)
-    host_bytes = MAX_OFFLOADED_COUNT * 4 * layout.parameter_count + upload_bytes + heap_bytes
+    host_bytes = 4 * layout.parameter_count + upload_bytes + heap_bytes
     if has_device_memory:
-        return host_bytes
+        test_size = create_self_test_layout(layout).parameter_count
+        return max(host_bytes, SELF_TEST_BYTES_PER_PARAMETER * test_size + heap_bytes)
     second_layout_bytes = estimate_prepared_bytes(layout, False) - estimate_prepared_bytes(layout)
     return host_bytes + estimate_device_bytes(layout) + second_layout_bytes
 

@@ -13,8 +13,8 @@ def evict_sum(
 ) -> None:
     """Remove one sum from the device, other than that of `incoming`.
 
-    The sums of `own` can be computed again, so they are discarded if system memory is full. Those
-    of `audited` cannot, and `MAX_OFFLOADED_COUNT` leaves room for all of them.
+    The sums of `own` can be computed again, so they are discarded if system memory is full. That of
+    an audit cannot. At most one of `audited` has a sum.
     """
     executors = [*own, *audited]
     evicted = next(item for item in executors if item.has_sum_on_device() and item is not incoming)

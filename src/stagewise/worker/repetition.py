@@ -4,7 +4,13 @@ from typing import NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.model.executor import StageExecutor
-from stagewise.protocol.worker import ENCODING_PASS_COUNT, Operands, UploadFormat, compute_digest
+from stagewise.protocol.worker import (
+    ENCODING_PASS_COUNT,
+    Operands,
+    UploadFormat,
+    WeightGradient,
+    compute_digest,
+)
 from stagewise.worker.costs import PassCounter
 from stagewise.worker.results import compute_input_gradients, compute_outputs, compute_upload
 
@@ -23,13 +29,15 @@ class Repetition:
     def __init__(self, executor: StageExecutor, codecs: StageCodecs, counter: PassCounter) -> None:
         self.executor = executor
         self.summed_count = 0
+        self.defers_sum = False
+        """If true, keep the operands instead, and repeat their passes for the upload."""
         self._codecs, self._counter = codecs, counter
 
     def run_passes(self, operands: Operands, is_summed: bool) -> PassDigests:
         executor, codecs, digests = self.executor, self._codecs, PassDigests([], [])
         max_size = MAX_BATCH_TOKEN_COUNT // codecs.layout.model.sequence_length
         batch_size = max(min(executor.max_saved_count, max_size), 1)
-        executor.sums_in_backward_pass = is_summed
+        executor.sums_in_backward_pass = is_summed and not self.defers_sum
         all_keys = range(self.summed_count, self.summed_count + len(operands.inputs))
         for start in range(0, len(all_keys), batch_size):
             rows = slice(start, start + batch_size)
@@ -43,13 +51,16 @@ class Repetition:
                 digests.input_gradients.extend(map(compute_digest, results))
             if is_summed:
                 self._counter.pass_count += len(keys)
-                executor.add_weight_gradient(keys)
                 self.summed_count += len(keys)
-            executor.release_arguments(keys)
+            if executor.sums_in_backward_pass:
+                executor.add_weight_gradient(keys)
+            if not self.defers_sum:
+                executor.release_arguments(keys)
         return digests
 
-    def compute_upload_digest(self, upload_format: UploadFormat) -> bytes:
+    def compute_upload(self, upload_format: UploadFormat) -> WeightGradient:
         """Release the sum."""
         self._counter.pass_count += ENCODING_PASS_COUNT
         keys = range(self.summed_count)
-        return compute_digest(compute_upload(self.executor, self._codecs, keys, upload_format))
+        upload = compute_upload(self.executor, self._codecs, keys, upload_format)
+        return WeightGradient(memoryview(upload), compute_digest(upload))

@@ -15,14 +15,18 @@ from stagewise.worker.engine import Engine
 logger = logging.getLogger(__name__)
 
 CACHE_DIRECTORY = "replica-v1"
+READ_BYTES = 1 << 26
 
 
 async def load_cached_replica(host: Host, engine: Engine) -> None:
     try:
         for replica_hash, size in (await host.disk.measure_files(CACHE_DIRECTORY)).items():
-            if size == engine.codecs.replica.full_size:
-                content = await host.disk.read_file(f"{CACHE_DIRECTORY}/{replica_hash}")
-                chunk = WeightsChunk(replica_hash, 0, content or b"")
+            if size != engine.codecs.replica.full_size:
+                continue
+            for offset in range(0, size, READ_BYTES):
+                name = f"{CACHE_DIRECTORY}/{replica_hash}"
+                content = await host.disk.read_file(name, offset, min(READ_BYTES, size - offset))
+                chunk = WeightsChunk(replica_hash, offset, content or b"")
                 await host.run_blocking(engine.execute_batch, [chunk])
     except (OSError, MemoryError, RuntimeError, RequestError) as error:
         logger.warning("Cannot use the saved weights, so they are downloaded: %s", error)

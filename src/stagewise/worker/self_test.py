@@ -4,20 +4,19 @@ import functools
 from typing import NamedTuple
 
 import torch
-from msgspec.structs import replace
 from torch import Tensor
 
-from stagewise.codecs.floats import FLOAT_TYPES
+from stagewise.codecs.floats import FLOAT_TYPES, view_bytes
 from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import CompressionConfig, ModelConfig
-from stagewise.model.blocks import HEAD_CHUNK_SIZE
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
-from stagewise.protocol.worker import Operands, UploadFormat
+from stagewise.protocol.worker import Operands, UploadFormat, compute_digest
 from stagewise.worker.costs import PassCounter
 from stagewise.worker.errors import DeviceFaultError
+from stagewise.worker.memory import create_self_test_layout
 from stagewise.worker.repetition import Repetition
 from stagewise.worker.results import create_codecs
 
@@ -29,7 +28,7 @@ class SeededTask:
     """Random weights and operands, for the parts of a stage that have distinct shapes."""
 
     def __init__(self, layout: StageLayout, compression: CompressionConfig) -> None:
-        self.layout = layout = _reduce_layout(layout)
+        self.layout = layout = create_self_test_layout(layout)
         self._compression = compression
         model, generator = layout.model, torch.Generator().manual_seed(0)
         self._weights = _draw_weights(layout, generator)
@@ -41,14 +40,17 @@ class SeededTask:
         self._operands = Operands(tokens if layout.is_first else hidden, tokens, gradient)
 
     def compute_digests(
-        self, executor: StageExecutor, upload_codec: str = DEFAULT_UPLOAD_CODEC
+        self, executor: StageExecutor, upload_codec: str | None = None
     ) -> list[bytes]:
-        """Return the digests of the output, the input gradient and the upload."""
+        """Return the digests of the output, the input gradient and the weight gradient."""
         executor = executor.create_variant(self.layout, executor.uses_reference_backend)
         repetition = Repetition(executor, create_codecs(executor, self._compression), PassCounter())
         repetition.executor.load_weights(self._weights)
         outputs, input_gradients = repetition.run_passes(self._operands, is_summed=True)
-        upload = repetition.compute_upload_digest(UploadFormat(upload_codec, seed=0))
+        if upload_codec is None:  # A float32 upload would copy the gradient twice.
+            gradient = executor.compute_weight_gradient([0]).cpu()
+            return [*outputs, *input_gradients, compute_digest(view_bytes(gradient))]
+        upload = repetition.compute_upload(UploadFormat(upload_codec, seed=0)).digest
         return [*outputs, *input_gradients, upload]
 
 
@@ -95,14 +97,6 @@ def _create_known_task(
     task, executor = SeededTask(layout, compression), StageExecutor(layout, device, uses_reference)
     names = (*INTEGER_CODECS, *FLOAT_TYPES)
     return _KnownTask(task, {name: task.compute_digests(executor, name) for name in names})
-
-
-def _reduce_layout(layout: StageLayout) -> StageLayout:
-    """Keep one layer, and one chunk of the vocabulary with its remainder."""
-    size = layout.model.vocabulary_size
-    size = min(size, HEAD_CHUNK_SIZE + (size % HEAD_CHUNK_SIZE or HEAD_CHUNK_SIZE))
-    model = replace(layout.model, vocabulary_size=size)
-    return StageLayout(model, layout.stage_index, layout.layer_indices[:1])
 
 
 def _draw_weights(layout: StageLayout, generator: torch.Generator) -> Tensor:

@@ -8,6 +8,8 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from stagewise.codecs.tokens import encode_inputs, encode_labels
 from stagewise.protocol.records import Refusal
 from stagewise.testing.history.events import Digest, ResultSent, compute_digest
@@ -56,15 +58,11 @@ def check_samples(history: History) -> Iterator[str]:
 def check_composition(history: History) -> Iterator[str]:
     """A commit holds only whole microbatches that honest results carried through every stage."""
     for step in history.timeline.all_steps:
-        attempt = step.commit.attempt
-        results = [
-            [
-                result
-                for worker_id in stage.contributors
-                for result in history.results.get((attempt, history.names.get(worker_id, "")), [])
-            ]
-            for stage in step.commit.stages
-        ]
+        results = []
+        for stage_index, stage in enumerate(step.commit.stages):
+            names = set(map(history.names.get, stage.contributors))
+            stage_results = _list_stage_results(history, step, stage_index)
+            results.append([result for result in stage_results if result.node in names])
         yield from _check_paths(history, step, results)
         yield from _check_uploads(history, step, results)
         yield from _check_audits(history, step)
@@ -78,15 +76,32 @@ def find_auditors(history: History, step: CommittedStep, stage_index: int) -> di
     return {index: forward[index] & backward[index] for index in step.samples}
 
 
-def _find_confirmations(
-    history: History, step: CommittedStep, stage_index: int, kind: str
-) -> dict[int, set[str]]:
-    """Return, by microbatch, the eligible peers whose audit had a contributor's digest."""
+def _list_stage_results(
+    history: History, step: CommittedStep, stage_index: int
+) -> list[ResultSent]:
+    """An upload also counts as transferred if an auditor has sent bytes with the claimed digest."""
     results = [
         result
         for name in _list_eligible_names(history, step, stage_index)
         for result in history.results.get((step.commit.attempt, name), [])
     ]
+    copies = {
+        (item.result_ids, item.outputs)
+        for item in results
+        if item.kind == "transfer" and not item.microbatches
+    }
+    return results + [
+        replace(item, kind="transfer")
+        for item in results
+        if item.kind == "upload" and (item.result_ids, item.outputs) in copies
+    ]
+
+
+def _find_confirmations(
+    history: History, step: CommittedStep, stage_index: int, kind: str
+) -> dict[int, set[str]]:
+    """Return, by microbatch, the eligible peers whose audit had a contributor's digest."""
+    results = _list_stage_results(history, step, stage_index)
     names_by_claim = defaultdict(set)
     for result in results:
         for claim in result.list_claims() if result.kind == "audit" else ():

@@ -122,9 +122,12 @@ class ResultRecorder:
         claim = self._create_event(
             "upload", task, [], outputs=(shorten_digest(digest),), result_ids=(upload_id,)
         )
-        size = self._codecs.get_gradient_codec(upload_format.codec).payload_size
-        self._transfers[task.attempt, upload_format.seed] = _Transfer(claim, size)
+        self._add_transfer(claim, upload_format)
         return claim
+
+    def _add_transfer(self, claim: ResultSent, upload_format: UploadFormat) -> None:
+        size = self._codecs.get_gradient_codec(upload_format.codec).payload_size
+        self._transfers[claim.attempt, upload_format.seed] = _Transfer(claim, size)
 
     def _add_part(self, key: tuple[AttemptId, int], part: memoryview) -> list[ResultSent]:
         transfer = self._transfers[key]
@@ -146,6 +149,8 @@ class ResultRecorder:
             result_ids += [passes.gradient_ids[key] for key in keys]
         if task.upload_format is not None:
             result_ids.append(passes.create_upload_id(range(keys.stop), task.upload_format))
+            claim = self._create_event("upload", task, [], result_ids=(result_ids[-1],))
+            self._add_transfer(claim, task.upload_format)
         offsets = range(0, len(content), DIGEST_SIZE)
         outputs = tuple(shorten_digest(content[offset:]) for offset in offsets)
         return self._create_event(

@@ -53,7 +53,7 @@ class ShareCheck:
             await self._first_audit
             if self._auditors.is_outvoted(upload.worker_id) and not upload.is_confirmed:
                 return self._decide_verdict()
-            self._has_payload = await fetch
+            self._has_payload = await fetch or await self._fetch_from_auditors()
         finally:
             fetch.cancel()
         if self._has_payload:
@@ -75,6 +75,19 @@ class ShareCheck:
         size = pool.upload_sizes[self.upload.upload_format.codec]
         await pool.upload_budget.reserve_bytes(tasks.attempt, size)
         return await tasks.fetch_upload(self.link, self.upload)
+
+    async def _fetch_from_auditors(self) -> bool:
+        """They have computed the same bytes, so a failed transfer needs no new claim or audit."""
+        upload, links = self.upload, self._tasks.pool.links
+        if not upload.is_confirmed or self._auditors.needs_quorum(upload):
+            return False
+        sources = [links[key] for key in upload.list_supporter_ids()[1:] if key in links]
+        for link in sorted(sources, key=lambda link: -link.timing.uplink):
+            if link.is_overdue or link.worker_id in self._auditors.collect_excluded_ids():
+                continue
+            if await self._tasks.fetch_upload(link, upload):
+                return True
+        return False
 
     def _decide_verdict(self) -> Verdict:
         upload = self.upload

@@ -1,7 +1,8 @@
 """Draws the workers of one attempt, and moves a lost worker's share to others."""
 
+import statistics
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from stagewise.detection.worker_states import Outcome, State
 from stagewise.protocol.base import RequestError
@@ -93,6 +94,16 @@ class Shares:
         for work in work_items:
             work.link = link
         self.tasks.request_takeover(work_items)
+
+    def merge_work(self, work: WorkItem, links: Collection[WorkerLink]) -> None:
+        """Add `work` to the share of one of `links`, if one of them has room."""
+        if candidates := [link for link in links if self._is_preferred(link, 1)]:
+            weights = [link.timing.downlink for link in candidates]
+            limit = statistics.median(weights)
+            weights = [min(weight, limit) for weight in weights]
+            [work.link] = self.tasks.host.random.choices(candidates, weights)
+            self._share_sizes[work.link] += 1
+            self.tasks.request_takeover([work])
 
     def record_outcomes(self, accepted_ids: Iterable[int]) -> None:
         """Call it at the end of the attempt, with the workers whose uploads were accepted."""

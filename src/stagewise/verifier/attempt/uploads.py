@@ -67,6 +67,12 @@ class Uploads:
             else:
                 self._remove_entry(entry)
                 cancel_tasks([entry.task] if entry.task else [])
+        # A lost worker's microbatches join the uploads that start anyway.
+        active = self._shares.active
+        links = dict.fromkeys(work.link for work in missing if work.link in active)
+        for work in missing:
+            if work.link not in active:
+                self._shares.merge_work(work, links)
         for share in group_by_worker(missing):
             self.start_upload(share)
 

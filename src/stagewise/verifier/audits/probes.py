@@ -235,8 +235,10 @@ class Probes:
             # Without a verdict, the worker passes too: its admitted work then decides.
             if upload and detector.get_record(link.worker_id) == record:
                 detector.apply_event(link.worker_id, Outcome.PASS)
-                # A second pass in a row shows that the worker is too slow for admitted work.
-                if record.is_verified and has_recent_strike(record, attempt.id.number):
+                # After a second pass since its strike, slowness or failures prevent admitted work.
+                if has_recent_strike(record, attempt.id.number) and (
+                    record.is_verified or record.backoff_end > record.strike_attempts[-1]
+                ):
                     await self._test_payloads(tasks, work)
 
     async def _test_payloads(self, tasks: StageTasks, confirmed: WorkItem) -> None:

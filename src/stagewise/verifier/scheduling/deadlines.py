@@ -43,7 +43,7 @@ class Deadlines:
         while True:
             await asyncio.sleep(TIMER_SECONDS)
             for link in list(self._pool.links.values()):
-                if link.pending and not link.pending[0].is_held:
+                if link.pending:
                     link.waited_seconds += TIMER_SECONDS
                     if link.predict_delay() > MIN_DELAY_SUM_SECONDS:
                         self._check_delay_sum(link)
@@ -126,16 +126,14 @@ class Deadlines:
         detector, worker_id = self._pool.detector, link.worker_id
         was_verified = detector.get_record(worker_id).is_verified
         self._pool.deactivate_link(link)
-        request, records = link.pending[0], list[object]()
+        record = detector.get_record(worker_id)
 
         def report_pause(delay_seconds: float) -> bool:
-            if delay_seconds > self._timeout_seconds:
-                return False
-            if not records:  # The failure is not confirmed yet.
-                self._pool.confirm_blame(lambda: records and report_pause(delay_seconds))
-            is_current = detector.get_record(worker_id) in records
-            return is_current and detector.apply_event(worker_id, Outcome.PAUSE)
+            return (
+                delay_seconds <= self._timeout_seconds
+                and detector.get_record(worker_id) == record
+                and detector.apply_event(worker_id, Outcome.PAUSE)
+            )
 
         if was_verified:
-            self._pool.confirm_blame(lambda: records.append(detector.get_record(worker_id)))
-            request.report_pause = report_pause
+            link.pending[0].report_pause = report_pause

@@ -41,8 +41,8 @@ class Queue(enum.IntEnum):
     """Also has the probes and link samples, which must not delay an audit that is already drawn."""
 
 
-Route = Callable[["WorkerLink", int, Message, int], asyncio.Future[Any] | None]
-"""Sends a request through a relay, given its number and `max_reply_bytes`, or returns None."""
+Route = Callable[["WorkerLink", Message, int], asyncio.Future[Any] | None]
+"""Sends a request through a relay, given the limit of its reply's size, or returns None."""
 PACED_RESOURCES = {
     Queue.WEIGHTS: (Resource.DOWNLINK,),
     Queue.GRADIENTS: (Resource.DEVICE,),
@@ -64,10 +64,7 @@ class Request:
     has_deadline: bool
     result: asyncio.Future[Any]
     route: Route | None = None
-    number: int = 0
     is_relayed: bool = False
-    is_held: bool = False
-    """It waits for its operands at a trusted node, so its deadline has not begun."""
     finished_call: asyncio.Future[Any] | None = None
     send_time: float = 0.0
     is_abandoned: bool = False
@@ -110,7 +107,8 @@ class WorkerLink:
         self.known_strike_count = 0
         """The value of `Origin.strike_count` for the next request."""
         self.on_task_error = lambda: None
-        self._request_numbers = count()
+        self.request_numbers = count()
+        """For `ExpectRequest`."""
         self.pending: deque[Request] = deque()
         """The requests that were sent, oldest first."""
         self.waited_seconds = 0.0
@@ -188,13 +186,6 @@ class WorkerLink:
             self._enqueue_request(request)
         return result
 
-    def set_held(self, number: int, is_held: bool) -> None:
-        for index, request in enumerate(self.pending):
-            if request.number == number:
-                request.is_held = is_held
-                if index == 0:
-                    self._restart_timers()
-
     def abandon_requests(self) -> None:
         """Resolve every request with a deadline to None. Late replies are ignored."""
         for request in self.pending:
@@ -255,9 +246,7 @@ class WorkerLink:
         self._pacer.add_load(self.timing.predict_load(request.cost), request.send_time)
         self.pending.append(request)
         max_reply_bytes = MAX_REPLY_SIZE_RATIO * request.cost.reply_size + REPLY_OVERHEAD_BYTES
-        request.number, call = next(self._request_numbers), None
-        if request.route is not None:
-            call = request.route(self, request.number, request.message, max_reply_bytes)
+        call = request.route(self, request.message, max_reply_bytes) if request.route else None
         request.is_relayed = call is not None
         call = call or self.connection.call(request.message, request.reply_type, max_reply_bytes)
         call.add_done_callback(lambda call: self._order_reply(request, call))

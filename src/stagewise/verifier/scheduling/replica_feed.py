@@ -17,6 +17,7 @@ from stagewise.protocol.worker import DeltaPart, WeightsChunk, WeightsDelta
 from stagewise.storage.footprint import MIN_DELTA_COUNT, MIN_LARGE_REPLICA_BYTES
 from stagewise.training.state import StageState
 from stagewise.transport.host import Disk
+from stagewise.verifier.scheduling.download_limiter import DownloadLimiter
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.replica_download import ReplicaDownload
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
@@ -65,6 +66,7 @@ class ReplicaFeed:
         self._max_delta_count = max(MIN_DELTA_COUNT, codec.full_size // codec.delta_size)
         self._download: ReplicaDownload | None = None
         self._download_expiry = 0
+        self._limiter = DownloadLimiter()
 
     @property
     def replica_hash(self) -> str:
@@ -78,6 +80,8 @@ class ReplicaFeed:
 
     def publish_state(self, state: StageState, delta: memoryview) -> None:
         """Advance by one committed step."""
+        if self._is_large:
+            self._limiter.record_commit()
         if state.replica_hash != self.replica_hash:
             self._deltas[self.replica_hash] = WeightsDelta(
                 self.replica_hash, state.replica_hash, delta, self._retained_count
@@ -120,9 +124,15 @@ class ReplicaFeed:
 
     async def synchronize_replica(self, link: WorkerLink, is_paused: Callable[[], bool]) -> bool:
         """Send what the worker lacks. Return False if it failed to apply something."""
+        start_time = asyncio.get_running_loop().time()
         while link.replica_hashes[:1] != [self.replica_hash] and not is_paused():
+            recent_hashes = list(self._deltas)[-self._retained_count :]
+            if not link.replica_hashes or link.replica_hashes[0] not in recent_hashes:
+                await self._limiter.acquire_bytes(self._codec.delta_size, start_time)
             delta = self._find_next_delta(link)
-            if not await (self._send_delta(link, delta) if delta else self._send_replica(link)):
+            if not await (
+                self._send_delta(link, delta) if delta else self._send_replica(link, start_time)
+            ):
                 link.replica_hashes = []
                 return False
         return True
@@ -163,7 +173,7 @@ class ReplicaFeed:
             download.move_to_disk(self._download_expiry)
         return download
 
-    async def _send_replica(self, link: WorkerLink) -> bool:
+    async def _send_replica(self, link: WorkerLink, queue_time: float) -> bool:
         """All downloads are of one replica for as long as possible, so that they can resume."""
         replica = self._download = self._download or self._create_download()
         start, link.replica_hashes = 0, []  # The last chunk replaces all its replicas.
@@ -171,7 +181,13 @@ class ReplicaFeed:
             start = min(max(link.declared.download_size, 0), replica.size - 1)
         link.declared = msgspec.structs.replace(link.declared, download_hash=None)
         replies, start_time = [], asyncio.get_running_loop().time()
-        for offset in range(start, replica.size, CHUNK_SIZE):
+        is_limited = False
+        for index, offset in enumerate(range(start, replica.size, CHUNK_SIZE)):
+            if index % CHUNK_WINDOW == 0 and self._limiter.is_active():
+                is_limited = True
+                await self._limiter.acquire_bytes(CHUNK_WINDOW * CHUNK_SIZE, queue_time)
+                if not self._can_reach_newest(replica.replica_hash):
+                    return False
             if (data := await replica.read_range(offset, CHUNK_SIZE)) is None:
                 if self._download is replica:
                     self._download = None
@@ -183,7 +199,8 @@ class ReplicaFeed:
                 return False
         if await replies[-1] is None:
             return False
-        link.timing.record_download(replica.size - start, start_time)
+        if not is_limited:  # Otherwise the deltas that follow measure the link.
+            link.timing.record_download(replica.size - start, start_time)
         link.replica_hashes = [replica.replica_hash]
         return True
 

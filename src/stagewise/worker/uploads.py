@@ -1,0 +1,34 @@
+"""The encoded weight gradients that a worker holds until the verifier fetches them."""
+
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import FetchUpload, WeightGradient, compute_digest
+from stagewise.worker.errors import DeviceFaultError
+
+
+def read_upload_part(
+    upload: WeightGradient, request: FetchUpload, checks_digest: bool
+) -> WeightGradient:
+    """With `checks_digest`, withhold the last byte if the upload has changed in memory."""
+    stop = request.offset + request.size
+    is_checked = checks_digest and stop >= len(upload.payload)
+    if is_checked and compute_digest(upload.payload) != upload.digest:
+        raise DeviceFaultError("the stored upload differs from its digest")
+    return WeightGradient(upload.payload[request.offset : stop])
+
+
+class AuditedUploads:
+    """The latest uploads of peers that this worker has reproduced, in case a peer fails."""
+
+    def __init__(self, max_size: int) -> None:
+        self._max_size = max_size
+        self._uploads: dict[tuple[AttemptId, int], WeightGradient] = {}
+
+    def add_upload(self, attempt: AttemptId, seed: int, upload: WeightGradient) -> None:
+        self._uploads[attempt, seed] = upload
+        while sum(len(item.payload) for item in self._uploads.values()) > self._max_size:
+            del self._uploads[next(iter(self._uploads))]
+
+    def fetch_upload(self, request: FetchUpload, checks_digest: bool) -> WeightGradient:
+        if (upload := self._uploads.get((request.attempt, request.seed))) is None:
+            return WeightGradient(memoryview(b""))
+        return read_upload_part(upload, request, checks_digest)
