@@ -1,5 +1,7 @@
 # Muon on a verifier
 
+The polynomials below were replaced by [one rational function](rational-muon.md).
+
 ## Problem
 
 AdamW loses more to [stale gradients](../docs/training.md#stale-gradients) than Muon, and learns more slowly. Muon's

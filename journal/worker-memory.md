@@ -41,9 +41,11 @@ A stage without layers needed no change of the statistics. The setting's own def
 ## What failed
 
 - **The start-up test became the peak.** On the whole stage it needs a calculated 9.6 GB. One layer and two chunks of the vocabulary still took 5.05 GB, because the
-  float32 upload copies the gradient twice. It now hashes the gradient itself. Before those copies, the peak was 3.43.
+  float32 upload copies the gradient twice. It now hashes the gradient itself. It peaks at 3.43 GB, but its freed buffers then stayed resident during
+  the download, for a total of 5.19. With their release, the whole run peaks at 3.58.
 - After a strike, an audit's two sums replaced each other at every microbatch, and a step with shares of two copied 50 GB to the host. Deferring the second sum left 33 GB.
-- A CPU worker peaked at 4.22 GB against an estimate of 3.66, at hidden size 2,048. It cached weights in the room of released sums, whose buffers stay resident. It no longer does.
+- A CPU worker peaked at 4.22 GB against an estimate of 3.66, at hidden size 2,048. It cached weights in the room of released sums, whose buffers stay resident. Without that, and with one sum fewer, it
+  peaks at 3.79 against 3.31, so **the CPU estimate is still 0.5 GB low** there.
 - A list in `stage_layer_counts` stopped the coordinator, which compared a tuple with the ledger's list.
 
 ## Open

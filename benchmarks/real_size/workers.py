@@ -111,6 +111,7 @@ class Replies:
         digests = self._select_results(self._outputs, operands.inputs)
         digests += self._select_results(self._input_gradients, operands.output_gradients or [])
         if request.upload_format is not None:
+            self._upload_codecs[request.upload_format.seed] = request.upload_format.codec
             digests.append(self._get_upload(request.upload_format.codec)[1])
         return digests
 

@@ -5,7 +5,7 @@ import random
 import msgspec
 
 from stagewise.protocol.records import AttemptId, Commit, Evidence, Validation
-from stagewise.protocol.status import RunStatus, StageStatus, StepSummary, WorkerStatus
+from stagewise.protocol.status import Bottleneck, RunStatus, StageStatus, StepSummary, WorkerStatus
 
 PHASE_SECONDS = {"forward": 0.5, "backward": 0.75, "reduce": 1.0, "prepare": 0.25}
 EVIDENCE = Evidence("activation norm", 3, 7, 41.5, 6.0, "the norm is 2.0 times the baseline")
@@ -61,6 +61,7 @@ def create_status(step_count=50, workers_per_stage=30, **changes):
         remaining_seconds=3.0 * (1000 - step_count) if step_count else None,
         validations=tuple(Validation(step, 2.75, 32) for step in range(20, step_count, 20)),
         stalls=(),
+        bottleneck=Bottleneck(4, "worker_uplink", 0.9, "an uplink at stage 4", 0.55, 0.7),
         stages=tuple(
             StageStatus(index, f"verifier-{index}", "verifier-0", "ab" * 32, 27, 20, None, index)
             for index in range(16)

@@ -32,6 +32,7 @@ def test_page_shows_a_run_and_keeps_names_as_text():
             await expect(page.locator(".stage")).to_have_count(16)
             await expect(page.locator(".stage .marker")).to_have_count(480)
             await expect(page.locator("#audit-count")).to_have_text("120 audits")
+            await expect(page.locator("#bottleneck")).to_contain_text("stage 4. Audits take 55%")
             await expect(page.locator("#summary")).to_contain_text("3.00e-4")
             await expect(page.locator("#summary")).to_contain_text("48 min")
             await expect(page.locator("#summary")).to_contain_text("Held-out loss2.750")

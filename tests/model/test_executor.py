@@ -86,7 +86,7 @@ def test_saturated_softmax_cancels_the_quantization_error_of_the_query_gradient(
     for name in ("q_proj", "k_proj"):
         layout.split(weights)[f"model.layers.1.self_attn.{name}.weight"].copy_(5 * torch.eye(64))
     inputs, gradients = torch.randn(2, 1, 64, 64, generator=generator).sign()
-    case = Case(layout, weights, inputs, torch.zeros(1), gradients)
+    case = Case(layout, weights, inputs, torch.zeros(1, 64, dtype=torch.int64), gradients)
     executor = case.create_executor()
     case.run_forward(executor, [0])
     case.run_backward(executor, [0])
@@ -279,7 +279,13 @@ def test_gradient_of_a_tiny_first_token_is_damped_as_in_the_reference(magnitude)
     layout, generator = LAYOUTS["middle"], torch.Generator().manual_seed(0)
     inputs, output_gradients = torch.randn(2, 1, 12, 32, generator=generator)
     inputs[:, 0] *= magnitude
-    case = Case(layout, create_initial_weights(layout, 0), inputs, inputs, output_gradients)
+    case = Case(
+        layout,
+        create_initial_weights(layout, 0),
+        inputs,
+        torch.zeros(inputs.shape[:2], dtype=torch.int64),
+        output_gradients,
+    )
     case.run_forward(executor := case.create_executor(), [0])
     gradient = case.run_backward(executor, [0])[0, 0]
     assert (gradient - case.run_autograd([0])[1][0, 0]).norm() < 1e-3 * gradient.norm()

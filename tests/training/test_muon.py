@@ -7,7 +7,7 @@ from stagewise.numerics import parallel
 from stagewise.training import muon
 from stagewise.training.products import cholesky, matmul
 from stagewise.training.products.operands import Precision
-from stagewise.training.reference_optimizer import _orthogonalize_matrix
+from stagewise.training.reference_optimizer import _equalize_neurons, _orthogonalize_matrix
 
 LAYOUT = create_layout(ModelConfig(stage_count=1, layer_count=2, key_value_head_count=2), 0)
 
@@ -39,9 +39,24 @@ def test_matrices_match_the_reference_and_others_are_unchanged(
         actual = LAYOUT.split(direction)[name]
         if "layers" in name and values.ndim == 2:
             expected = 0.2 * max(values.shape) ** 0.5 * _orthogonalize_matrix(values)
+            expected = _equalize_neurons(expected) * (
+                0.4 if "o_proj" in name or "down" in name else 1
+            )
             assert (actual - expected).norm() < tolerance * expected.norm()
         else:
             assert torch.equal(actual, values)
+
+
+@pytest.mark.parametrize("name", ["up_proj", "down_proj"])
+def test_neurons_get_equal_updates_unless_they_have_no_gradient(name):
+    momentum = torch.randn(LAYOUT.parameter_count, generator=torch.manual_seed(0))
+    matrix = LAYOUT.split(momentum)[f"model.layers.0.mlp.{name}.weight"]
+    neurons = matrix.T if name == "down_proj" else matrix
+    neurons[0] = 0
+    neurons[1:20] *= 10
+    muon.orthogonalize_matrices(LAYOUT, momentum.numpy(), allows_integers=True)
+    first_norm, *norms = neurons.norm(dim=1).tolist()
+    assert first_norm == 0 and 0.95 * max(norms) < min(norms)
 
 
 def test_rounding_errors_do_not_inflate_low_rank_sign_matrices():

@@ -30,6 +30,7 @@ def test_reference_matches_torch(
 ):
     # test_muon.py compares the polynomials, which differ from PyTorch's, with an SVD.
     monkeypatch.setattr(reference_optimizer, "_orthogonalize_matrix", run_newton_schulz)
+    monkeypatch.setattr(reference_optimizer, "_equalize_neurons", torch.clone)
     optimizer = OptimizerConfig(
         name=name,
         learning_rate=0.1,

@@ -56,7 +56,7 @@ def test_late_delta_matters_only_where_the_flow_arrives_first():
 
 
 def test_upload_beyond_the_budget_shrinks_a_share():
-    links = create_links(uplink=1e5)
+    links = create_links(uplink=1e5 / 1.25)
     model = create_model(links)
     assert model.compute_upload_delay(links[0]) < 0 < model.compute_upload_delay(links[15])
     assert compute_relative_share(model, links) < 0.03
@@ -69,7 +69,7 @@ def test_small_share_buys_bits_and_a_slow_peer_does_not():
         CODECS.get_gradient_codec(model.choose_gradient_codec(links[0], share_size)).payload_size
         for share_size in (1, 16, 30)
     ]
-    assert sizes[0] > sizes[1] == CODECS.get_gradient_codec("int1").payload_size > sizes[2]
+    assert sizes[0] > sizes[1] == CODECS.get_gradient_codec("int1.25").payload_size > sizes[2]
 
 
 def test_device_limits_the_share_of_a_fast_link():
@@ -94,7 +94,7 @@ def test_all_stages_get_the_same_time_for_results_and_uploads(codec):
     def compute_sent_size(name):
         return 2 * 16 * CODECS.hand_off_size + CODECS.get_gradient_codec(name).payload_size
 
-    uplink = 4e5 * compute_sent_size(codec) / compute_sent_size("int1")
+    uplink = 4e5 * compute_sent_size(codec) / compute_sent_size("int1.25")
     links = dict(enumerate([create_link(uplink)] * 16))
     model = create_model(links)
     model.typical_uplink = 4e5
@@ -102,9 +102,9 @@ def test_all_stages_get_the_same_time_for_results_and_uploads(codec):
     assert model.choose_gradient_codec(links[0], share_size=16) == codec
 
 
-def test_overestimated_uplink_gets_at_most_three_bits():
+def test_overestimated_uplink_gets_at_most_twice_the_typical_bits():
     links = create_links(uplink=125e6)
-    assert create_model(links).choose_gradient_codec(links[15], share_size=16) == "int3"
+    assert create_model(links).choose_gradient_codec(links[15], share_size=16) == "int2.5"
 
 
 def test_slow_replies_shrink_a_share_unless_most_workers_are_as_slow():

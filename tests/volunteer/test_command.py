@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import functools
 import os
 import pty
 import signal
@@ -98,7 +99,9 @@ def test_unusable_terminal_stops_neither_the_work_nor_the_exit(machines, start_w
     controller, terminal = (os.fdopen(item, "wb") for item in pty.openpty())
     with controller, terminal:
         termios.tcflow(terminal, termios.TCOOFF)
-        process = start_worker(machines.invitation, stdout=terminal)
+        # Under `nohup`, the worker would inherit an ignored SIGHUP.
+        reset_sighup = functools.partial(signal.signal, signal.SIGHUP, signal.SIG_DFL)
+        process = start_worker(machines.invitation, stdout=terminal, preexec_fn=reset_sighup)
         wait_for_work(machines)
         old_files = set((get_state_directory(machines) / CACHE_DIRECTORY).glob("*"))
         if is_closed:

@@ -18,7 +18,7 @@ from stagewise.worker.engine import Engine
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.health import is_out_of_memory
 from stagewise.worker.memory import estimate_host_bytes
-from tests.worker.test_replicas import LAYOUT, MIN_SPARE_BYTES, create_versions
+from tests.worker.test_replicas import LAYOUT, create_versions
 
 AMPLE_BYTES = 2**40
 
@@ -51,7 +51,7 @@ def test_caches_of_workers_that_start_together_fit_the_machine(machine, worker_c
     sizes = [0] * worker_count
     for index in 2 * list(range(worker_count)):
         machine.rss, machine.available = sizes[index], machine.total - sum(sizes)
-        sizes[index] = required_bytes + meters[index]() - MIN_SPARE_BYTES
+        sizes[index] = required_bytes + meters[index]()
     assert worker_count * required_bytes < sum(sizes) < machine.total
 
 

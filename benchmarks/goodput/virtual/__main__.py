@@ -25,12 +25,14 @@ from stagewise.adversaries.specification import parse_attack_spec, place_attacks
 from stagewise.config import RunConfig
 from stagewise.deployment.run_file import load_config
 from stagewise.protocol.records import Commit, Record
-from stagewise.testing.harness import cluster, workers
+from stagewise.testing.harness import cluster, run, workers
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.simulator import machine
 from stagewise.transport.link import MEGABIT, LinkProfile
 
+STALL_TIMEOUT_SECONDS = 1200.0
+"""On a slow verifier link, the first downloads take minutes."""
 QUARTER_SPEED = [
     "local.rate_scale=0.009765625",
     "local.worker_gflops=9.15",
@@ -49,6 +51,7 @@ class TimedHarness(Harness):
         mock.patch.object(cluster, "ShapedNetwork", network).start()
         mock.patch.object(workers, "run_worker", run_worker).start()
         mock.patch.object(machine, "_MAX_CLOCK_DRIFT", 0.0).start()
+        mock.patch.object(run, "STALL_TIMEOUT_SECONDS", STALL_TIMEOUT_SECONDS).start()
         self.commits: list[Commit] = []
         super().__init__(config, Scenario())
 
@@ -118,6 +121,8 @@ def main() -> None:
         result = {name: round(time_scale * seconds, 2) for name, seconds in times.items()}
         result["upload_bits"] = round(trace.compute_upload_bits(commits), 2)
         result["late_worker_count"] = trace.late_worker_count
+        if bottleneck := harness.get_status().bottleneck:
+            result["bottleneck"] = bottleneck.description
     if options.trace:
         print(trace.format_table(commits))
     print(json.dumps(result))

@@ -7,12 +7,14 @@ import types
 from collections.abc import Sequence
 from unittest import mock
 
+from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.worker import MAX_SHARE_SIZE, ResultFormat, compute_digest
+from stagewise.relay import results
 from stagewise.training.state import StateUpdate
 from stagewise.verifier import stage
 from stagewise.verifier.attempt import open_attempt
@@ -105,6 +107,7 @@ class SyntheticEngine:
         pass_count = len(sizes) + count * (request.summed_count is not None)
         if request.upload_format is not None:
             sizes.append(codecs.get_gradient_codec(request.upload_format.codec).payload_size)
+            self._upload_sizes[request.upload_format.seed] = sizes[-1]
             pass_count += messages.ENCODING_PASS_COUNT
         return pass_count, messages.Digests(b"".join(map(hash_zeros, sizes)))
 
@@ -127,11 +130,10 @@ class _PassingInspection(Inspection):
     inspect_upload = inspect_results
 
 
-def _decode_results(tasks: StageTasks, request, payloads):
+def _restore_payloads(codecs: StageCodecs, request, payloads: list[bytes]) -> list[bytes]:
     if request.result_format is ResultFormat.DIGEST:
-        return payloads, payloads
-    size = get_result_size(tasks.codecs, request)
-    return [create_zeros(size)] * len(payloads), [hash_zeros(size)] * len(payloads)
+        return payloads
+    return [create_zeros(get_result_size(codecs, request))] * len(payloads)
 
 
 def _apply_gradient(state, layout, config, *arguments) -> StateUpdate:
@@ -165,7 +167,8 @@ def replace_arithmetic(result_size: int, operand_size: int | None, optimizer_sec
     for replacement in (
         (StageCodecs, "__init__", create_resized_codecs),
         (node, "_create_engine", create_engine),
-        (StageTasks, "_decode_results", _decode_results),
+        (results, "_restore_payloads", _restore_payloads),
+        (HandOffCodec, "measure_magnitude", lambda *_: 1.0),
         (open_attempt, "Inspection", _PassingInspection),
         (open_attempt.OpenAttempt, "update_baselines", lambda *_: None),
         (KnownLosses, "_are_losses_right", lambda *_: True),

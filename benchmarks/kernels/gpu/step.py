@@ -15,7 +15,6 @@ from stagewise.codecs.tokens import encode_tokens
 from stagewise.deployment.run_file import load_config
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
-from stagewise.numerics.devices import limit_device_memory
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId
@@ -96,7 +95,6 @@ def measure_stage(options: argparse.Namespace, stage_index: int) -> Iterator[dic
         gc.collect()
         if device.type == "cuda":
             torch.cuda.empty_cache()
-            limit_device_memory(device, estimate_device_bytes(layout) + meter())
             torch.cuda.reset_peak_memory_stats()
         results = [measure_requests(engine, step, device) for step in steps][-MEASURED_STEP_COUNT:]
         result = {"stage": stage_index, "has_spare_memory": meter() > 0}

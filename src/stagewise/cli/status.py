@@ -79,12 +79,23 @@ def _format_overview(status: RunStatus) -> str:
         "held-out loss": _format_validation(status),
         "learning rate": f"{status.learning_rate:.2e}",
         "goodput": format_goodput(status.goodput),
+        **_format_bottleneck(status),
         "remaining": _format_remaining_time(status),
         "workers": workers or "none",
         "settings": f"revision {status.settings.get(REVISION_KEY, 0)}",
         "retained steps": ", ".join(map(str, status.retained_steps)) or "none",
     }
     return "\n".join(f"{label:<16}{value}" for label, value in rows.items())
+
+
+def _format_bottleneck(status: RunStatus) -> dict[str, str]:
+    if (bottleneck := status.bottleneck) is None:
+        return {}
+    return {
+        "bottleneck": bottleneck.description,
+        "audits": f"{bottleneck.audit_traffic_fraction:.0%} of the workers' traffic, "
+        f"{bottleneck.audit_computation_fraction:.0%} of their computation",
+    }
 
 
 def _format_durability(machine_count: int | None) -> str:

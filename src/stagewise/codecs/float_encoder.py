@@ -45,15 +45,11 @@ def encode_floats_with_torch(rows: Tensor, name: str) -> list[bytes]:
     """Return the payload of each of the float32 `rows`. It is empty unless it would be finite."""
     magnitudes = rows.view(torch.int32) & MAGNITUDE_MASK
     values = rows.masked_fill(magnitudes < MIN_NORMAL_BITS, 0).to(FLOAT_TYPES[name])
-    return download_payloads(join_fields([values], magnitudes.amax(1) < OVERFLOW_BITS[name]))
+    return download_payloads([values], magnitudes.amax(1) < OVERFLOW_BITS[name])
 
 
-def join_fields(fields: list[Tensor], is_finite: Tensor) -> Tensor:
-    """Return the bytes of each row of `fields`, followed by its `is_finite`."""
+def download_payloads(fields: list[Tensor], is_finite: Tensor) -> list[bytes]:
+    """Return the bytes of each row of `fields`, or none unless it `is_finite`, in one transfer."""
     columns = [field.contiguous().view(torch.uint8) for field in (*fields, is_finite[:, None])]
-    return torch.cat(columns, 1)
-
-
-def download_payloads(rows: Tensor) -> list[bytes]:
-    """Return the payload in each row of `join_fields`. It is empty unless it is finite."""
-    return [row[:-1].tobytes() if row[-1] else b"" for row in copy_to_host(rows).numpy()]
+    rows = copy_to_host(torch.cat(columns, 1)).numpy()
+    return [row[:-1].tobytes() if row[-1] else b"" for row in rows]

@@ -7,7 +7,6 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.float_encoder import join_fields
 from stagewise.codecs.floats import (
     INFINITY_BITS,
     MAGNITUDE_MASK,
@@ -27,8 +26,8 @@ FRACTION_BITS = 16
 """A quotient is rounded to fixed point first: flushing changes a negative subnormal's floor."""
 
 
-def encode_rows(rows: Tensor, record_format: RecordFormat) -> Tensor:
-    """Return `join_fields` of the payload of each of `rows`."""
+def encode_rows(rows: Tensor, record_format: RecordFormat) -> tuple[list[Tensor], Tensor]:
+    """Return the fields of the payload of each of `rows`, and whether it is finite."""
     magnitudes = rows.view(torch.int32) & MAGNITUDE_MASK
     is_small = magnitudes < MIN_MAGNITUDE_BITS
     is_finite = magnitudes.masked_fill_(is_small, 0).amax(1) < OVERFLOW_BITS
@@ -50,7 +49,7 @@ def encode_rows(rows: Tensor, record_format: RecordFormat) -> Tensor:
     else:
         floors = (quotients.mul_(1 << FRACTION_BITS).round_().int() >> FRACTION_BITS).byte()
         levels = narrow_with_torch(floors, outliers.view(torch.uint8), record_format.bit_count)
-    return join_fields([indices.int(), outliers, codes.short(), levels], is_finite)
+    return [indices.int(), outliers, codes.short(), levels], is_finite
 
 
 def decode_rows(payloads: Tensor, outliers: Tensor, record_format: RecordFormat) -> Tensor:

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from stagewise.config import RunConfig
+from stagewise.coordinator.bottleneck import find_bottleneck
 from stagewise.coordinator.degradation import find_worker_shortages
 from stagewise.coordinator.throughput import (
     OVERDUE_RATIO,
@@ -16,6 +17,7 @@ from stagewise.protocol.status import (
     RunState,
     RunStatus,
     StageStatus,
+    StageUsage,
     Stall,
     StepSummary,
     WorkerState,
@@ -43,8 +45,11 @@ def create_run_status(
         _create_worker_status(ledger, worker_id, live.get(worker_id))
         for worker_id in ledger.workers
     ]
+    usages = {index: report.usage for index, report in enumerate(reports) if report}
     stages = [
-        _create_stage_status(ledger, stage_index, workers, causes.get(stage_index))
+        _create_stage_status(
+            ledger, stage_index, workers, causes.get(stage_index), usages.get(stage_index)
+        )
         for stage_index in range(len(ledger.stages))
     ]
     eligible_counts = list(map(len, ledger.eligible_worker_ids))
@@ -78,6 +83,7 @@ def create_run_status(
             config.optimizer, step, compute_depth(config.training, step)
         ),
         step_seconds=step_seconds,
+        bottleneck=find_bottleneck(stages, step_seconds) if run_state == "training" else None,
         validations=tuple(ledger.validations),
         ledger_length=ledger.length,
         verifier_machine_count=len(set(group_by_machine(ledger.topology.locations))) or None,
@@ -131,6 +137,7 @@ def _create_stage_status(
     stage_index: int,
     workers: Sequence[WorkerStatus],
     stall_cause: str | None,
+    usage: StageUsage | None,
 ) -> StageStatus:
     workers = [worker for worker in workers if worker.stage_index == stage_index]
     states = [worker.state for worker in workers]
@@ -144,6 +151,7 @@ def _create_stage_status(
         live_worker_count=sum(state not in ("offline", "evicted") for state in states),
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,
+        usage=usage,
         audit_count=ledger.stage_audit_counts.get(stage_index, 0),
         discarded_audit_count=ledger.discarded_audit_counts.get(stage_index, 0),
     )

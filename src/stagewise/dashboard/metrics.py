@@ -29,7 +29,7 @@ def render_metrics(status: RunStatus | None, dropped_event_counts: Mapping[str, 
         if is_leader:  # Another coordinator's ledger can be empty, so its counters would fall.
             metrics += _collect_counters(status)
         metrics += [*_collect_run(status), *_collect_stages(status), *_collect_last_step(status)]
-        metrics += _collect_validation(status)
+        metrics += [*_collect_validation(status), *_collect_usage(status)]
     return generate_latest(_FixedCollector(metrics))
 
 
@@ -107,6 +107,35 @@ def _collect_stages(status: RunStatus) -> Iterator[Metric]:
         ["stage"],
         {(str(index),): index in stalled_indices for index in indices},
     )
+
+
+def _collect_usage(status: RunStatus) -> Iterator[Metric]:
+    if (bottleneck := status.bottleneck) is None:
+        return
+    yield _create_family(
+        GaugeMetricFamily,
+        "busy_seconds",
+        "The time for which a resource is busy in one step. For workers, that of the busiest.",
+        ["stage", "resource"],
+        {
+            (str(stage.stage_index), resource): seconds
+            for stage in status.stages
+            if stage.usage
+            for resource, seconds in stage.usage.busy_seconds.items()
+        },
+    )
+    yield _create_family(
+        GaugeMetricFamily,
+        "bottleneck_utilization",
+        "The busy fraction of a step, for the busiest resource of the run.",
+        ["stage", "resource"],
+        {(str(bottleneck.stage_index), bottleneck.resource): bottleneck.utilization},
+    )
+    for name, fraction in (
+        ("traffic", bottleneck.audit_traffic_fraction),
+        ("computation", bottleneck.audit_computation_fraction),
+    ):
+        yield _create_gauge(f"audit_{name}_fraction", f"Audits in the workers' {name}.", fraction)
 
 
 def _collect_last_step(status: RunStatus) -> Iterator[Metric]:

@@ -59,7 +59,7 @@ def run_stage(
 
 def _create_attention_mask(labels: Tensor) -> Tensor | None:
     """Return [batch, 1, queries, keys], or None for plain causal attention."""
-    if (starts := find_document_starts(labels.cpu().long().numpy())) is None:
+    if (starts := find_document_starts(labels.cpu().numpy())) is None:
         return None
     documents = torch.from_numpy(starts).to(labels.device)[:, None]
     return (documents[..., None] == documents[..., None, :]).tril()

@@ -40,6 +40,10 @@ def allocate_bytes(count: int) -> np.ndarray:
     return array
 
 
+def release_all_spare_buffers() -> None:
+    _spare_buffers.clear()
+
+
 def _release_spare_buffers(new_size: int) -> None:
     """Keep spare buffers from adding to the peak, but release no large one for a small array."""
     for size in list(_spare_buffers):

@@ -22,6 +22,9 @@ RunState = Literal[
     "stopped",
     "unknown",
 ]
+ResourceName = Literal[
+    "worker_uplink", "worker_downlink", "worker_device", "verifier_throughput", "optimizer"
+]
 LOADING_CAUSE = "loading the stage's state"
 REFUSED_SETTINGS_PREFIX = "the run file's changes outside [data] do not apply until they fit: "
 DIVERGENCE_PREFIX = "the model has diverged: "
@@ -65,6 +68,27 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     """Like the release in `version`, the worker's own statement. Empty without a connection."""
 
 
+class StageUsage(msgspec.Struct, frozen=True):
+    """A verifier's estimates for one recent attempt."""
+
+    busy_seconds: dict[ResourceName, float]
+    """For a resource of the workers, that of the busiest one."""
+    audit_traffic_fraction: float
+    """Of the bytes to and from the workers."""
+    audit_computation_fraction: float
+
+
+class Bottleneck(msgspec.Struct, frozen=True):
+    """The busiest resource of all stages, and the mean of their fractions in `StageUsage`."""
+
+    stage_index: int
+    resource: ResourceName
+    utilization: float
+    description: str
+    audit_traffic_fraction: float
+    audit_computation_fraction: float
+
+
 class StageStatus(msgspec.Struct, frozen=True):
     """One stage."""
 
@@ -78,6 +102,7 @@ class StageStatus(msgspec.Struct, frozen=True):
     audit_count: int = 0
     discarded_audit_count: int = 0
     """Repetitions of its microbatches in the committed steps, and in the rolled-back ones."""
+    usage: StageUsage | None = None
 
 
 class StepSummary(msgspec.Struct, frozen=True):
@@ -139,6 +164,8 @@ class RunStatus(Message, frozen=True):
     """The changes that can still take effect. Complete only if a current leader reports them."""
     reload_cause: str | None = None
     """In the state `reloading`, the change that the stages are applying."""
+    bottleneck: Bottleneck | None = None
+    """Set in the state `training`."""
 
 
 class GetStatus(Message, frozen=True):

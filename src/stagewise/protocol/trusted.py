@@ -25,7 +25,7 @@ from stagewise.protocol.records import (
     SnapshotAdoption,
     StageCommit,
 )
-from stagewise.protocol.status import WorkerState
+from stagewise.protocol.status import StageUsage, WorkerState
 
 
 class Direction(enum.IntEnum):
@@ -245,6 +245,7 @@ class StageReport(msgspec.Struct, frozen=True):
     """By worker ID, the value in its last `Join`, unless that is empty."""
     download: BlobId | None = None
     """The replica that new workers download. Its ID looks like that of a pending snapshot."""
+    usage: StageUsage | None = None
 
 
 class Capacity(msgspec.Struct, frozen=True):

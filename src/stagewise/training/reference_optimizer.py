@@ -5,7 +5,15 @@ from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
-from stagewise.training.muon import INVERSE_FACTOR, MIN_GRAM_NORM, QUADRATIC, SHIFT
+from stagewise.model.parameters import Role
+from stagewise.training.muon import (
+    INVERSE_FACTOR,
+    MIN_GRAM_NORM,
+    NEURON_ENERGY_FLOOR,
+    OUTPUT_RATE_FRACTION,
+    QUADRATIC,
+    SHIFT,
+)
 from stagewise.training.schedule import compute_depth, compute_learning_rate
 
 
@@ -29,6 +37,9 @@ def run_reference_step(
         direction = first_moment.lerp(values, optimizer.gradient_fraction)
         if uses_muon:
             direction = _orthogonalize_matrix(direction) * (0.2 * max(weights.shape) ** 0.5)
+            direction = _equalize_neurons(direction)
+            if layout.parameters[name].role is Role.OUTPUT_PROJECTION:
+                direction *= OUTPUT_RATE_FRACTION
         else:
             variance = second_moment / (1 - optimizer.beta2 ** (step + 1))
             direction /= variance.sqrt() + optimizer.epsilon
@@ -45,3 +56,10 @@ def _orthogonalize_matrix(matrix: Tensor) -> Tensor:
     function = INVERSE_FACTOR * torch.linalg.inv(gram + SHIFT * identity)
     function += constant * identity + linear * gram + square * gram @ gram
     return (function @ matrix).float()
+
+
+def _equalize_neurons(matrix: Tensor) -> Tensor:
+    if matrix.shape[0] == matrix.shape[1]:
+        return matrix
+    energies = matrix.square().sum(int(matrix.shape[0] > matrix.shape[1]), keepdim=True)
+    return matrix / ((energies / energies.mean()).nan_to_num(1) + NEURON_ENERGY_FLOOR).sqrt()

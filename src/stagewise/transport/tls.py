@@ -34,6 +34,8 @@ from stagewise.transport.token_bucket import TokenBucket
 from stagewise.transport.traffic import PROCESS_TRAFFIC
 
 CONNECT_TIMEOUT_SECONDS = 20.0
+CONGESTION_CONTROL = b"bbr"
+"""With 0.1% packet loss, CUBIC uses a small part of a home link. See journal/real-tcp.md."""
 MAX_ANONYMOUS_CONNECTIONS = 4096
 # For each source address. A shared limit would let anyone lock out the trusted nodes.
 MAX_HANDSHAKE_BURST_COUNT, MAX_HANDSHAKES_PER_SECOND = 1000, 250
@@ -377,6 +379,9 @@ class TlsNetwork:
     ) -> None:
         """`server_name` is None on the server's side."""
         loop = asyncio.get_running_loop()
+        if sys.platform == "linux":
+            with contextlib.suppress(OSError):  # Only root can load the kernel's module.
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, CONGESTION_CONTROL)
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             if self._uses_threads:
                 TlsTransport(await run_handshake(tcp_socket, context, server_name), channel)

@@ -1,5 +1,7 @@
 """One stage on its verifier. A step is `run_flow`, `reduce_gradients` and `prepare_step`."""
 
+import asyncio
+
 import msgspec
 
 from stagewise.codecs.stage import StageCodecs
@@ -107,6 +109,7 @@ class Stage:
         admitted, gradient_sum = attempt.reduction.admitted, attempt.reduction.gradient_sum
         if gradient_sum is None:
             raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
+        start_time = asyncio.get_running_loop().time()
         attempt.release_uploads()
         attempt.reduction.gradient_sum = None  # `apply_gradient` overwrites it.
         arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
@@ -127,6 +130,7 @@ class Stage:
             ledger, update, detector_state, request.attachments, contributors
         )
         self._stored_detector, self._prepared = commit.detector, update
+        self.workers.pool.meter.optimizer_seconds += asyncio.get_running_loop().time() - start_time
         return Prepared(
             msgspec.structs.replace(
                 commit,
@@ -205,6 +209,7 @@ class Stage:
             cause,
             workers.report_workers(),
             is_loaded=True,
+            usage=workers.pool.meter.usage,
             required_worker_count=max(required_count, self._undecided_count + 1),
             download=workers.feed.get_download_blob(),
         )

@@ -13,6 +13,7 @@ from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.exact.selection import ConformanceError
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
+from stagewise.numerics.buffers import release_all_spare_buffers
 from stagewise.numerics.devices import set_current_device
 from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
 from stagewise.worker.errors import DEVICE_REMEDY, MEMORY_REMEDY, WorkerError
@@ -75,6 +76,8 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
         raise WorkerError(
             f"Stage {layout.stage_index} needs more memory than is free. {MEMORY_REMEDY}"
         ) from error
+    finally:
+        release_all_spare_buffers()  # They would stay resident during the download.
 
 
 def list_oversized_stages(model: ModelConfig, device_name: str = "auto") -> tuple[int, ...]:

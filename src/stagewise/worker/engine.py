@@ -200,6 +200,9 @@ class Engine:
                 self._replicas.append_delta_part(request)
             case WeightsDelta():
                 self._replicas.apply_delta(request)
+                if self._replicas.is_large:  # A worker without tasks must release memory too.
+                    self._replicas.max_cache_bytes = self._measure_unused_bytes(None)
+                    self._replicas.trim_cache()
             case WeightsChunk():
                 if self._replicas.is_large:  # The download needs their memory.
                     for attempt in self._attempts.values():

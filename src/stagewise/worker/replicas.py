@@ -12,22 +12,19 @@ from concurrent.futures import Future, wait
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import blake3
 import numpy as np
 import torch
 from torch import Tensor
 
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.replica import (
-    ReplicaCodec,
-    hash_weight_parts,
-    hash_weights,
-    select_hash_kernel,
-)
+from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.model.passes import PreparedWeights
 from stagewise.numerics.buffers import allocate_floats
-from stagewise.numerics.devices import run_on_side_stream
+from stagewise.numerics.devices import copy_to_host, run_on_side_stream
+from stagewise.numerics.parallel import get_thread_count
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import (
     ENCODING_PASS_COUNT,
@@ -85,8 +82,10 @@ class _RangeReader:
 
     def compute_hash(self) -> str:
         """Return the result of `hash_weights`."""
-        parts = map(self.__getitem__, self.list_ranges())
-        return hash_weight_parts(parts, len(self.base), self.base.device)
+        hasher = blake3.blake3(max_threads=get_thread_count() if len(self.base) > RANGE_SIZE else 1)
+        for positions in self.list_ranges():
+            hasher.update(self.codec.encode_full(copy_to_host(self[positions])))
+        return hasher.hexdigest()
 
 
 class _HashCheck(NamedTuple):
@@ -112,8 +111,6 @@ class ReplicaStore:
 
     def __init__(self, codec: ReplicaCodec, device: torch.device, counter: PassCounter) -> None:
         self.is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
-        if self.is_large:
-            select_hash_kernel(device)  # Its compilation would delay a task.
         self.max_cache_bytes: float = math.inf
         self._codec, self._device, self._counter = codec, device, counter
         self._keeps_deltas = codec.delta_size < codec.full_size
@@ -159,6 +156,12 @@ class ReplicaStore:
         """Call it directly after the computation on that result of `prepare_weights`."""
         weights = self._prepared[self._find_version(replica_hash), True]
         return _compute_checksums(tuple(weights.values.values())) == self._checksums[weights]
+
+    def trim_cache(self) -> None:
+        """Release the least recently used prepared weights beyond `max_cache_bytes`."""
+        sizes = [self._estimate_bytes(item.layout) for item in self._prepared.values()]
+        while sum(sizes[:-1]) > max(0, self.max_cache_bytes):
+            del sizes[0], self._prepared[next(iter(self._prepared))]
 
     def discard_prepared_weights(self) -> None:
         self._prepared = {}

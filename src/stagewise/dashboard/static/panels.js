@@ -97,6 +97,14 @@ function createStage(stage, workers, stallCause, status) {
   );
 }
 
+function describeBottleneck({ description, audit_traffic_fraction, audit_computation_fraction }) {
+  const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
+  return (
+    `Bottleneck: ${description}. Audits take ${formatPercent(audit_traffic_fraction)} of the ` +
+    `workers' traffic, and ${formatPercent(audit_computation_fraction)} of their computation.`
+  );
+}
+
 export function renderStages(status) {
   const stages = status.stages.map((stage) => {
     const isInStage = (item) => item.stage_index === stage.stage_index;
@@ -104,6 +112,7 @@ export function renderStages(status) {
     return createStage(stage, status.workers.filter(isInStage), stallCause, status);
   });
   updateChildren("stages", stages);
+  updateChildren("bottleneck", status.bottleneck ? [describeBottleneck(status.bottleneck)] : []);
   const auditCount = sumValues(status.stages.map((stage) => stage.audit_count));
   updateChildren("audit-count", [`${formatCount(auditCount)} audits`]);
   const createFilterButton = (query, className, text, title) => {

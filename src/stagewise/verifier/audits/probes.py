@@ -63,6 +63,8 @@ class Probes:
         """Newest first."""
         self._last_attempt_numbers: dict[int, int] = {}
         """By worker ID, that of its last probe."""
+        self._last_strike_counts: dict[int, int] = {}
+        """By worker ID, the strikes that it knew of when its last probe began."""
         self._rest_ends: dict[int, int] = {}
         """By worker ID, the first attempt of its next periodic probe."""
         self._running_links: dict[WorkerLink, asyncio.Task[None]] = {}
@@ -86,7 +88,7 @@ class Probes:
         """Delay alone must not postpone an eviction. Each strike costs the run at most one wait."""
         late, number = [], self._pool.detector.attempt_number
         for link, task in self._running_links.items():
-            worker_id, count = link.worker_id, link.known_strike_count
+            worker_id, count = link.worker_id, self._last_strike_counts[link.worker_id]
             is_late = number > self._last_attempt_numbers[worker_id] + MAX_LAG_ATTEMPTS
             is_recent = has_recent_strike(self._pool.detector.get_record(worker_id), number)
             if is_late and is_recent and count > self._awaited_counts.get(worker_id, 0):
@@ -128,6 +130,7 @@ class Probes:
                 for link in due:
                     if (probe := self._find_probe(link)) is not None:
                         self._last_attempt_numbers[link.worker_id] = attempt.id.number
+                        self._last_strike_counts[link.worker_id] = link.known_strike_count
                         self._running_links[link] = group.create_task(
                             self._run_probe(link, probe, attempt)
                         )

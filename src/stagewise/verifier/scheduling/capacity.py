@@ -22,10 +22,10 @@ from stagewise.verifier.scheduling.routing import (
 from stagewise.verifier.scheduling.timing import LinkTiming, TypicalOverheads
 
 TIME_SAMPLE_COUNT = 4
-# Smaller uploads shorten the step, but their noise raises the loss: journal/overlapped-steps.md.
-BUDGET_CODEC = "int1"
+# Smaller uploads shorten the step, but their noise raises the loss: journal/loss-gap.md.
+BUDGET_CODEC = "int1.25"
 # More bits gain almost nothing, and a new link's estimate can be far too high: journal/scaling.md.
-MAX_UPLINK_RATIO = 3
+MAX_UPLINK_RATIO = 2
 # Overheads below this multiple of the stage's median are scheduling noise.
 OVERHEAD_TOLERANCE = 3.0
 # Shorter transfers count as equal: the worker's computation takes as long.

@@ -6,7 +6,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain, count, takewhile
 from typing import Any
 
@@ -67,6 +67,7 @@ class Request:
     is_relayed: bool = False
     finished_call: asyncio.Future[Any] | None = None
     send_time: float = 0.0
+    load: Load = field(default_factory=Load)
     is_abandoned: bool = False
     report_pause: Callable[[float], bool] | None = None
     """Gets the delay of the reply, and returns whether it was a pause. That is no speed sample."""
@@ -107,6 +108,7 @@ class WorkerLink:
         self.known_strike_count = 0
         """The value of `Origin.strike_count` for the next request."""
         self.on_task_error = lambda: None
+        self.on_reply: Callable[[WorkerLink, Request, int, float], None] = lambda *_: None
         self.request_numbers = count()
         """For `ExpectRequest`."""
         self.pending: deque[Request] = deque()
@@ -243,7 +245,8 @@ class WorkerLink:
             self._restart_timers()
             self._pacer = Pacer()
         request.send_time = asyncio.get_running_loop().time()
-        self._pacer.add_load(self.timing.predict_load(request.cost), request.send_time)
+        request.load = self.timing.predict_load(request.cost)
+        self._pacer.add_load(request.load, request.send_time)
         self.pending.append(request)
         max_reply_bytes = MAX_REPLY_SIZE_RATIO * request.cost.reply_size + REPLY_OVERHEAD_BYTES
         call = request.route(self, request.message, max_reply_bytes) if request.route else None
@@ -281,6 +284,7 @@ class WorkerLink:
         error = RelayError("the node is stopping") if call.cancelled() else call.exception()
         if error is None:
             payload_size = call.result().get_payload_size()
+            self.on_reply(self, request, payload_size, service_seconds)
             if not (request.report_pause and request.report_pause(delay_seconds)):
                 timing.record_reply(
                     request.cost, service_seconds, now - request.send_time, payload_size

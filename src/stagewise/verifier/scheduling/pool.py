@@ -21,6 +21,7 @@ from stagewise.verifier.scheduling.selection import Selection, Selector
 from stagewise.verifier.scheduling.strikes import StageStrikes
 from stagewise.verifier.scheduling.timing import LinkTiming, TypicalOverheads
 from stagewise.verifier.scheduling.upload_budget import UploadBudget
+from stagewise.verifier.scheduling.usage import UsageMeter
 
 # The slowest device that must stay connected. A pass of a 7B stage takes it 83 s.
 MIN_FLOPS_PER_SECOND = 5e9
@@ -67,6 +68,7 @@ class WorkerPool:
         self.quorum = compute_quorum(0, 0, config.verification)
         """Of the next attempt."""
         self.flow_seconds = 0.0
+        self.meter = UsageMeter()
         self.confirm_blame: Callable[[Callable[[], object]], object] = lambda blame: blame()
         """Calls its argument, unless a trusted node may have caused a worker's failure."""
         self._departed_timings: dict[int, LinkTiming] = {}
@@ -81,6 +83,7 @@ class WorkerPool:
             link.timing.inherit_history(timing)
         link.last_task_attempt = self.detector.attempt_number
         link.on_task_error = functools.partial(self.add_failure, link.worker_id)
+        link.on_reply = self.meter.record_reply
         self.strikes.notify_worker(link)
 
     def remove_link(self, link: WorkerLink) -> None:
@@ -136,6 +139,7 @@ class WorkerPool:
         if self.flow_seconds:
             self.selector.flow_times.append(self.flow_seconds)
         self._attempts.remove(active)
+        self.meter.end_attempt()
         active.links.clear()
 
     def update_typical_overheads(self) -> None:

@@ -73,6 +73,10 @@ class RequestCost(NamedTuple):
     reply_size: int = 0
     microbatch_count: int = 1
 
+    def count_passes(self) -> int:
+        fixed_pass_count, pass_count = PASS_COUNTS[self.kind]
+        return fixed_pass_count + self.microbatch_count * pass_count
+
 
 class Peak(NamedTuple):
     """The longest recent overhead of one kind of request."""
@@ -136,6 +140,8 @@ class LinkTiming:
         self.downlink = MAX_BYTES_PER_SECOND
         """The rate at which the worker downloads and applies weights, in bytes per second."""
         self.round_trip_seconds = self.declared_pass_seconds = 0.0
+        self.peak_task_rate = 0.0
+        """A lower bound on the downlink, which only `UsageMeter` uses."""
         self.peaks: dict[RequestKind, Peak] = {}
         self.planned_speed: Speed | None = None
         """By which its work was sized. Later measurements cannot extend its deadlines."""
@@ -182,13 +188,11 @@ class LinkTiming:
 
     def predict_load(self, cost: RequestCost) -> Load:
         kind, count, typical = cost.kind, cost.microbatch_count, self._typical
-        fixed_pass_count, pass_count = PASS_COUNTS[kind]
         reply_size = cost.reply_size * (typical.compression_ratio if kind in HAND_OFF_KINDS else 1)
         return Load(
             # Unlike the peak, `downlink` includes the round trip of a download.
             cost.request_size / min(DEADLINE_RATIO * self.downlink, self._get_peak_downlink()),
-            (fixed_pass_count + count * pass_count) * typical.pass_seconds
-            + count * self._slowness.get(kind, 0.0),
+            cost.count_passes() * typical.pass_seconds + count * self._slowness.get(kind, 0.0),
             reply_size / self.uplink,
         )
 

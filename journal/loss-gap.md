@@ -1,0 +1,79 @@
+# The gap to dense Muon
+
+The loss should be within 2% of dense, synchronous Muon. These changes took it from 5.0% to 2.9% on a small model, so **the target is still missed**.
+Nothing here ran at the shape of `home`, where one run takes several core-hours, or at 7B. Settings were chosen on the reported validation set.
+
+## Each gain, with the production code
+
+`convergence.py` in the shape of [the manual](../docs/training.md#validation-loss). `v` is the uploads' noise variance relative to the samples', after
+weighting. The mixes of codecs were set by hand, from queue models. Rows with trellis codes or the new Muon use a draft of the [rational function](rational-muon.md) with other constants, and the two others the polynomials.
+
+| Run | `v` | Seed 0 | Seed 1 | Change |
+|---|--:|--:|--:|--:|
+| Before | 0.52 | 1.2834 | 1.2911 | |
+| [Trellis codes](upload-precision.md#trellis-codes), with a budget of `int1.5` | 0.23 | 1.2710 | 1.2835 | −0.8% |
+| And a rate of 0.01 with a linear decay, for 0.005 with a cosine | 0.23 | 1.2706 | 1.2696 | −0.6% |
+| And equal norms for all neurons, and 0.4 of the rate for output projections | 0.23 | 1.2475 | 1.2542 | −1.5% |
+| **And a budget of `int1.25`: the default** | 0.29 | 1.2585 | 1.2514 | +0.3% |
+| Dense, before | 0 | 1.2244 | 1.2279 | |
+| **Dense, with the new Muon, a linear decay and 0.005** | 0 | 1.2205 | 1.2174 | −0.6% |
+| The same at 0.01 | 0 | 1.2290 | 1.2213 | +0.5% |
+
+The schedule is in the `home` preset, as that of `7b` is in its own, because the best rate depends on the model and the depth.
+
+## The budget of an upload
+
+In the proxy below, 1.4 times the steps lower the loss by 1.4%, and `v = 0.6` costs about as much as a batch of 1 / 1.6 the size (3.1 and 2.5%).
+So we estimate that the steps to a given loss grow as `(1 + v) ** 1.2`. Times are a quarter of an attempt of the production nodes in virtual time,
+on two seeds, with operands of 6.3 bits and results of 3.9. `v` is from a queue model.
+
+| Budget; `MAX_UPLINK_RATIO` | Step, s | `v` | Projected product |
+|---|--:|--:|--:|
+| `int1`; 3, timed with the earlier rates | 10.0, 9.8 | 0.43 | 15.2 |
+| **`int1.25`; 2** | 10.35, 10.4 | 0.30 | 14.2 |
+| `int1.5`; 1.7 | 11.7, 11.9 | 0.22 | 15.0 |
+
+The queue model gave 10.2 s for the last row, and so preferred it wrongly. The uploads of the second row, counted in one run, give `v = 0.27`.
+
+## Ranking in a proxy
+
+Plain PyTorch in bfloat16: 4 layers, hidden size 128, 128 microbatches, 1,000 steps, five Newton-Schulz iterations, and Gaussian noise of each block's variance.
+One paired run each unless two are shown. **Differences under 0.5% are unresolved.** Dense gave 1.234, `v = 0.6` +3.1%, depth 4 +1.5%, and both +4.5%.
+
+| At depth 4 and `v = 0.6` | Loss |
+|---|--:|
+| `v = 0.3`; 0.22 | −0.9; −1.5% |
+| Uploads whitened on both sides, to the power 0.25; 0.4 | −0.9; −0.8% |
+| Only the diagonals; only 8 directions | −0.2; −0.5% |
+| Twice the rate, with a linear decay | −0.8% |
+| From that: output projections at 0.4; weight decay 0.1; smaller initial weights | −0.8; −0.2; +1.4% |
+| Equal norms for all neurons, with a moving average | −0.7% |
+| Muon's result times the input covariance to the power −0.25; +0.15 | +2.1; +1.4% |
+| Prediction mostly by the mean of recent updates | +0.4% |
+| A second, fast momentum in place of the newest gradient | +0.8% |
+| Initial embedding 25 and matrices 2.5 times larger | +1.4% |
+| Head and gains at 0.3 of the rate; gains at 4 times | +0.9; +0.1% |
+
+| At depth 4 and `v = 0.22`, with a linear decay and a rate that ignores the depth | Loss |
+|---|--:|
+| Output projections at 0.4; at 0.3 with 16 layers of size 64 and equal norms | −0.5; +0.2% |
+| From that: equal norms with a moving average | −0.3, −0.4% |
+| The same without state, as built; before the orthogonalization | −0.6, −0.2; −0.4, −0.1% |
+| From both changes: `v = 0`; 0.1; 0.44 | −1.2; −0.2; +0.6% |
+| Depth 1; 3; a ramp of 500 steps | −0.7; −0.5; −0.2% |
+| An exact replica (−2.2% at step 300) | −0.1% |
+| Prediction also along the raw gradient, which the sharp directions dominate | +0.5% |
+| A faster decay of the momentum's large singular values | +0.6% |
+| Five other choices of momentum, newest gradient and prediction | −0.2 to +0.5% |
+| Queries and keys at 0.4; 2.5 times the rate | +1.2; +0.5% |
+| A cosine decay to 0 | +0.7, +0.9% |
+
+- No correction of the delay beat the existing one.
+- After the first quarter of a run, the sum of 8 uploads has 1.01 to 1.2 times the sum of their energies. An upload is almost all sample noise,
+  so coding it against a shared prediction cannot gain much, and was not built.
+- Whitening was not built. Its full matrices are as large as the weights, and the cheap forms gain less than a quarter of a bit does.
+
+## Not tried
+
+Five workers compute each share, and one uploads it. If groups of five summed the same 40 microbatches, and each uploaded a fifth of the sum, the same bytes
+would carry about 3 bits a value. But colluders would know their group before they claim, so it needs another draw of auditors.

@@ -1,0 +1,67 @@
+"""Measures for how long each resource of a stage is busy in one attempt. For display only."""
+
+import asyncio
+import math
+import statistics
+from collections import Counter, defaultdict
+
+from stagewise.protocol.status import ResourceName, StageUsage
+from stagewise.verifier.scheduling.link import Request, WorkerLink
+from stagewise.verifier.scheduling.pacing import Load, sum_loads
+from stagewise.verifier.scheduling.timing import RequestKind
+
+PERIOD_ATTEMPT_COUNT = 4
+AUDIT_KINDS = (RequestKind.AUDIT, RequestKind.UPLOAD_AUDIT)
+
+
+class UsageMeter:
+    """Observes every answered request of a stage."""
+
+    def __init__(self) -> None:
+        self.usage: StageUsage | None = None
+        """Of the last complete period."""
+        self._start_period()
+
+    def record_reply(
+        self, link: WorkerLink, request: Request, reply_size: int, service_seconds: float
+    ) -> None:
+        """The request was the worker's oldest for `service_seconds`."""
+        cost, load, timing = request.cost, request.load, link.timing
+        self._byte_counts[cost.kind in AUDIT_KINDS] += cost.request_size + reply_size
+        self._pass_counts[cost.kind in AUDIT_KINDS] += cost.count_passes()
+        if not (request.has_deadline or link.is_awaited):
+            return
+        seconds = asyncio.get_running_loop().time() - request.send_time - timing.round_trip_seconds
+        # A busy verifier lowers the estimates of all downlinks, but not their peak rates.
+        if seconds > 0:
+            timing.peak_task_rate = max(timing.peak_task_rate, cost.request_size / seconds)
+        download_seconds = cost.request_size / (timing.peak_task_rate or math.inf)
+        load = load._replace(downlink=min(load.downlink, download_seconds))
+        self._loads[link.worker_id] = sum_loads([self._loads[link.worker_id], load])
+        self._waits[link.worker_id] += max(0.0, min(service_seconds, seconds) - sum(load))
+
+    def end_attempt(self) -> None:
+        self._attempt_count += 1
+        if self._attempt_count < PERIOD_ATTEMPT_COUNT or not (loads := self._loads.values()):
+            return
+        totals: dict[ResourceName, float] = {
+            "worker_uplink": max(load.uplink for load in loads),
+            "worker_downlink": max(load.downlink for load in loads),
+            "worker_device": max(load.device for load in loads),
+            "verifier_throughput": statistics.median(self._waits.values()),
+            "optimizer": self.optimizer_seconds,
+        }
+        self.usage = StageUsage(
+            {name: seconds / self._attempt_count for name, seconds in totals.items()},
+            self._byte_counts[True] / max(1, self._byte_counts.total()),
+            self._pass_counts[True] / max(1, self._pass_counts.total()),
+        )
+        self._start_period()
+
+    def _start_period(self) -> None:
+        self._attempt_count, self.optimizer_seconds = 0, 0.0
+        self._loads = defaultdict[int, Load](Load)
+        self._waits = defaultdict[int, float](float)
+        """By worker ID, the time that neither its own resources nor its round trip explain."""
+        self._byte_counts, self._pass_counts = Counter[bool](), Counter[bool]()
+        """Both by whether the request is an audit."""

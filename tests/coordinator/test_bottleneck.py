@@ -1,0 +1,69 @@
+"""The status names the resource that a run was given too little of."""
+
+import asyncio
+import functools
+
+import pytest
+
+from stagewise.dashboard.metrics import render_metrics
+from stagewise.testing.harness import workers
+from stagewise.transport.link import LinkProfile
+from stagewise.verifier.durability import StageStorage
+from tests.verifier.test_scheduling import create_harness
+
+
+def measure_bottleneck(worker_link=None, verifier_link=None):
+    with create_harness(
+        6, "training.overlap_ramp_steps=0", "training.microbatch_count=96"
+    ) as harness:
+        for worker in harness.cluster.list_workers(1) if worker_link else ():
+            worker.link.profile = worker_link
+        if verifier_link:
+            harness.cluster._network.get_link("verifier-1").profile = verifier_link
+        harness.run_steps(16)
+        return harness.get_status()
+
+
+@pytest.mark.parametrize(
+    ("resource", "links"),
+    [
+        ("worker_uplink", {"worker_link": LinkProfile(1e5, 1e9, 0.02)}),
+        ("worker_downlink", {"worker_link": LinkProfile(1e9, 1e5, 0.02)}),
+        pytest.param(
+            "verifier_throughput",
+            {"verifier_link": LinkProfile(1e6, 1e9)},
+            marks=pytest.mark.xfail(strict=True, reason="no request shows the true downlinks"),
+        ),
+    ],
+)
+def test_slow_link_is_the_bottleneck(resource, links):
+    status = measure_bottleneck(**links)
+    assert (status.bottleneck.stage_index, status.bottleneck.resource) == (1, resource)
+    assert not status.bottleneck.description.startswith("latency")
+    series = f'stagewise_bottleneck_utilization{{resource="{resource}",stage="1"}}'
+    assert series in render_metrics(status, {}).decode()
+
+
+def test_slow_devices_are_the_bottleneck_and_mostly_audit(monkeypatch):
+    run_worker = functools.partial(workers.run_worker, compute_rate=1e7)
+    monkeypatch.setattr(workers, "run_worker", run_worker)
+    bottleneck = measure_bottleneck().bottleneck
+    assert bottleneck.resource == "worker_device" and bottleneck.utilization > 0.8
+    assert 0.6 < bottleneck.audit_computation_fraction < 0.8
+    assert 0 < bottleneck.audit_traffic_fraction < 0.8
+
+
+def test_slow_storage_is_the_bottleneck(monkeypatch):
+    store_step = StageStorage.store_step
+
+    async def store_slowly(*arguments):
+        await asyncio.sleep(1)
+        return await store_step(*arguments)
+
+    monkeypatch.setattr(StageStorage, "store_step", store_slowly)
+    assert measure_bottleneck().bottleneck.description.startswith("the optimizer")
+
+
+def test_long_round_trips_are_reported_as_latency():
+    status = measure_bottleneck(worker_link=LinkProfile(1e9, 1e9, 0.4))
+    assert status.bottleneck.description.startswith("latency")
