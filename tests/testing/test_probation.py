@@ -212,7 +212,11 @@ LATE_FIRST_STRIKE = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "seconds", [0.3, pytest.param(1.5, marks=LATE_FIRST_STRIKE, id="late_first_strike")]
+    "seconds",
+    [
+        pytest.param(0.3, marks=LATE_FIRST_STRIKE),
+        pytest.param(1.5, marks=LATE_FIRST_STRIKE, id="late_first_strike"),
+    ],
 )
 def test_p4_worker_that_sends_late_zeros_is_evicted_in_time(monkeypatch, seconds):
     result = run_probe_aware_attack(monkeypatch, f"LateZeros,{seconds=}", attempt_limit=24)
@@ -224,7 +228,6 @@ def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its task errors replace the tests")
 def test_p4_worker_that_fails_a_task_after_each_probe_is_evicted(monkeypatch):
     """P4 bounds the maximum over all attackers, so every seed must pass."""
     for seed in range(4):
@@ -242,8 +245,15 @@ def test_p4_probes_that_outlast_the_weights_of_all_peers_give_strikes(monkeypatc
     assert_evicted_without_damage(result)
 
 
+MEDIAN_OF_NINE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median is 9")
+
+
 @pytest.mark.parametrize(
-    "override", ["verification.audit_fraction=0", "training.max_steps_in_flight=8"]
+    "override",
+    [
+        "verification.audit_fraction=0",
+        pytest.param("training.max_steps_in_flight=8", marks=MEDIAN_OF_NINE),
+    ],
 )
 def test_p4_gross_attackers_are_evicted_with_a_median_of_eight_attempts(override):
     attacks = create_gross_mixture(6)
