@@ -109,7 +109,7 @@ def test_any_12_of_30_workers_commit_before_and_after_a_crowd(initial_count):
             quorum = stage.select_quorum(live_ids := generator.sample(range(30), 12))
             assert quorum.count_votes(live_ids) > quorum.size == quorum.required_count
             assert quorum.count_votes(live_ids) >= 11
-    assert stage.select_quorum(range(30))[1:3] == (11, 11)
+    assert stage.select_quorum(range(30))[1:3] == (16, 16)
 
 
 def test_colluders_that_remain_of_a_crowd_are_no_quorum():
@@ -140,6 +140,13 @@ def test_hostile_initial_members_alone_are_no_quorum():
     assert not stage.can_commit(range(2))
 
 
+def test_p7_long_earlier_list_overrules_no_live_majority():
+    stage = Stage()
+    stage.commit_steps(range(60))
+    quorum = stage.select_quorum([*range(11), *range(30, 45)])
+    assert quorum.count_votes(range(11)) < quorum.size
+
+
 def test_crowd_is_forgotten_before_the_earlier_list_expires():
     stage, live_ids = Stage(), [*range(30), 101]
     stage.commit_steps(range(102))
@@ -155,7 +162,7 @@ def test_short_earlier_list_needs_a_majority_and_two_thirds_of_its_members():
     stage.commit_steps(range(30))
     assert not stage.can_commit(range(3))
     assert stage.select_quorum(range(4))[1:3] == (3, 3)
-    assert stage.select_quorum(range(11)).count_votes(range(7)) == 7
+    assert stage.select_quorum(range(11))[:3] == (30, 9, 9)
     assert stage.select_quorum(range(14))[:3] == (30, 11, 11)
 
 

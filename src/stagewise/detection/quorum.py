@@ -98,8 +98,8 @@ def add_earlier_lists(
     honest_count = len(live_ids) - math.ceil(full.member_count / 10)
     if honest_count >= full.size:
         return full
-    # A short list can be hostile, so it overrules neither a majority nor more than that tenth.
-    limits = max(honest_count, len(live_ids) // 2 + 1), config.min_worker_count
+    # A list can be hostile, so it overrules no majority, and a short one at most that tenth.
+    limits = honest_count, config.min_worker_count
     lists = list(_iterate_lists(members, live_ids, *limits))
     if moved_ids and len(remaining := remove_members(members, moved_ids)) < full.required_count:
         lists += _iterate_lists(remaining, live_ids, *limits)
@@ -113,7 +113,7 @@ def add_earlier_lists(
 
 
 def _iterate_lists(
-    members: Sequence[Member], live_ids: Set[int], majority_count: int, min_count: int
+    members: Sequence[Member], live_ids: Set[int], honest_count: int, min_count: int
 ) -> Iterator[EarlierList]:
     """A list expires once a later member has outstayed the visitors that came with it."""
     tenure = 2 * membership.MAX_VISIT_COMMIT_COUNT
@@ -128,7 +128,8 @@ def _iterate_lists(
         count = member.peak_count
         size = max(_compute_size(count), min(count // 2 + 1, SAFE_QUORUM_SIZE))
         if live_count >= max(size, min_count, min(2 * count // 3 + 1, SAFE_QUORUM_SIZE)):
-            total_count = max(size, min_count, majority_count * (size < SAFE_QUORUM_SIZE))
+            majority_count = max(len(live_ids) // 2 + 1, honest_count * (size < SAFE_QUORUM_SIZE))
+            total_count = max(size, min_count, majority_count)
             listed_ids = frozenset(item.worker_id for item in members[:length])
             yield EarlierList(frozenset(live_ids), total_count, listed_ids, size)
 
