@@ -201,7 +201,7 @@ def test_guest_has_no_vote_in_an_earlier_list():
     stage.commit_steps(range(102))
     stage.ledger.apply(Rebalance((WorkerMove(0, 0, b"", 1),)))
     quorum = stage.select_quorum(range(30))
-    assert quorum.required_count == 11 and not quorum.is_voter(0)
+    assert quorum.required_count == 15 and not quorum.is_voter(0)
 
 
 def test_turnover_after_a_crowd_does_not_raise_the_quorum_for_good():
