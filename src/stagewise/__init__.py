@@ -12,4 +12,19 @@ randomness only through a `transport.host.Host`, which the simulator replaces.
     Prepare and commit    verifier.durability          training, storage.record_rules
 """
 
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from stagewise.client import Run, RunError
+
+__all__ = ["Run", "RunError"]
 __version__ = "0.5.0"
+
+
+def __getattr__(name: str) -> Any:
+    """Import the client on its first use, so that nodes and commands start without it."""
+    if name not in __all__:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    from stagewise import client
+
+    return getattr(client, name)

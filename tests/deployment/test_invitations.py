@@ -54,7 +54,7 @@ def test_invitations_are_listed_and_revoked_and_an_eviction_is_explained(tmp_pat
         assert "revoked this invitation" in read_refusal(machines, "refused", lines[2])
         assert list_invitations(machines, "state") == ["used", *["revoked"] * 3, "unused"]
         listing = invoke_command("invitations", operator)
-        assert re.search(rf"{invitation_ids[0]} +used +0 .* UTC +1  forum\\x1b", listing)
+        assert re.search(rf"{invitation_ids[0]} +used +0 .* UTC +- +1  forum\\x1b", listing)
 
         invoke_command("evict", 0, operator, "--reason=retired")
         assert machines.processes["worker"].wait() == EXIT_EVICTED

@@ -3,9 +3,8 @@
 import click
 
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.control import call_leader, request_leader_state
-from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.exclusions import store_exclusions
+from stagewise.deployment.control import call_leader
+from stagewise.deployment.exclusions import store_eviction
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import EvictWorker
@@ -27,13 +26,6 @@ def command(run_directory: RunDirectory, worker_id: int, reason: str) -> None:
     """
     call_leader(run_directory, EvictWorker(worker_id, reason), Done)
     click.echo(f"Worker {worker_id} is evicted.")
-    advice = f"Repeat the command to store the ban in {run_directory.path}, which `restore` reads."
-    try:
-        state = request_leader_state(run_directory)
-    except DeploymentError as error:
-        raise click.ClickException(f"{error}\n{advice}") from error
-    if worker_id not in state.evictions:
-        raise click.ClickException(f"a replaced leader answered. {advice}")
-    store_exclusions(run_directory, state)
+    state = store_eviction(run_directory, worker_id)
     worker, name = state.workers[worker_id], state.get_worker_name(worker_id)
     click.echo(f"Its name is {name!r}, and its invitation {worker.invitation_id}.")

@@ -46,14 +46,9 @@ def command(
     The run may be stopped or running. Weights that are not under DIR are downloaded from the
     verifiers with the operator's credentials.
     """
-    import torch
+    from stagewise.deployment.export import export_step
 
-    from stagewise.data.tokenizer import load_tokenizer
-    from stagewise.deployment.committed_model import open_committed_model
-    from stagewise.model.export import check_output_directory
-
-    check_output_directory(output_directory)
-    tokenizer = load_tokenizer(tokenizer_name) if tokenizer_name else None
-    with open_committed_model(run_directory, step, allows_outdated) as model:
-        model.export(output_directory, getattr(torch, dtype_name), tokenizer)
-    click.echo(f"Exported the model after {model.step:,} steps to {output_directory}.")
+    step = export_step(
+        run_directory, output_directory, step, dtype_name, tokenizer_name, allows_outdated
+    )
+    click.echo(f"Exported the model after {step:,} steps to {output_directory}.")

@@ -5,13 +5,11 @@ import msgspec
 
 from stagewise.cli.formatting import escape_text
 from stagewise.cli.options import outdated_option, pass_run_directory
-from stagewise.deployment.control import detect_start
-from stagewise.deployment.invitations import InvitationStatus, list_invitations
-from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
+from stagewise.deployment.invitations import InvitationStatus, get_invitations
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.eviction_text import format_time
 
-ROW_FORMAT = "{:<24}  {:<7}  {:>6}  {:<23}  {:>5}  {}"
+ROW_FORMAT = "{:<24}  {:<7}  {:>6}  {:<23}  {:<23}  {:>5}  {}"
 
 
 @click.command("invitations")
@@ -19,18 +17,15 @@ ROW_FORMAT = "{:<24}  {:<7}  {:>6}  {:<23}  {:>5}  {}"
 @outdated_option
 @pass_run_directory
 def command(run_directory: RunDirectory, is_json: bool, allows_outdated: bool) -> None:
-    """List the invitations that DIR created, and all used or revoked ones.
+    """List the invitations of all operators, and who used them.
 
     `line` is an invitation's line in the output of `stagewise invite`.
     """
-    with open_ledger(run_directory) as ledger:
-        if detect_start(run_directory):
-            ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
-    statuses = list_invitations(run_directory, ledger.state)
+    statuses = get_invitations(run_directory, allows_outdated)
     if is_json:
         click.echo(msgspec.json.encode(statuses))
         return
-    header = ROW_FORMAT.format("ID", "state", "worker", "created", "line", "label")
+    header = ROW_FORMAT.format("ID", "state", "worker", "created", "expires", "line", "label")
     click.echo("\n".join([header, *map(_format_row, statuses)]))
 
 
@@ -40,6 +35,7 @@ def _format_row(status: InvitationStatus) -> str:
         status.state,
         "-" if status.worker_id is None else status.worker_id,
         "-" if status.unix_time is None else format_time(status.unix_time),
+        "-" if status.expiry_unix_time is None else format_time(status.expiry_unix_time),
         status.line_number or "-",
         escape_text(status.label),
     ).rstrip()

@@ -5,6 +5,7 @@ import click
 from stagewise.cli.options import outdated_option, pass_run_directory
 from stagewise.deployment.control import call_leader, present_receipt
 from stagewise.deployment.exclusions import repeat_exclusions
+from stagewise.deployment.invitations import record_invitations
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_update import discard_lost_settings
 from stagewise.protocol.base import Done
@@ -26,4 +27,5 @@ def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
     for change in discard_lost_settings(run_directory):
         click.echo(f"The restore discarded {change}. To keep it, repeat `stagewise configure`.")
     call_leader(run_directory, SetPaused(is_paused=False), Done)
+    record_invitations(run_directory)
     click.echo("Resumed.")

@@ -1,41 +1,42 @@
 """`stagewise revoke`."""
 
+import os
+from pathlib import Path
+
 import click
 
-from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.control import call_leader
-from stagewise.deployment.exclusions import split_invitation_ids, store_exclusions
-from stagewise.deployment.invitations import resolve_invitation_ids
-from stagewise.deployment.quorum_read import read_current_state
+from stagewise.cli.options import EXISTING_DIRECTORY, pass_run_directory
+from stagewise.deployment.invitations import revoke_invitations
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.base import Done
-from stagewise.protocol.status import RevokeInvitations
 
 
 @click.command("revoke")
-@click.argument("invitation_argument", metavar="INVITATION")
+@click.argument("invitation_argument", metavar="[INVITATION]", required=False)
+@click.option("--label", help="Revoke all invitations with this label, in place of INVITATION.")
 @pass_run_directory
-def command(run_directory: RunDirectory, invitation_argument: str) -> None:
-    """Revoke unused invitations, or the trust of used ones. Exits with status 1 for any other.
+def command(
+    run_directory: RunDirectory, invitation_argument: str | None, label: str | None
+) -> None:
+    """Revoke unused invitations, or the trust of used ones.
 
     INVITATION is an ID that `stagewise invitations` lists, an invitation, or a file of several.
+    The exit status is 1 if it includes any other used invitation.
     """
-    state = read_current_state(run_directory)
-    invitation_ids = resolve_invitation_ids(run_directory, state, invitation_argument)
-    trusted_ids = [item for item in invitation_ids if item in state.trusted_invitations]
-    for group in split_invitation_ids(invitation_ids):
-        call_leader(run_directory, RevokeInvitations(group), Done)
-    state = read_current_state(run_directory)
-    store_exclusions(run_directory, state)
-    worker_ids = state.get_invitation_workers()
-    used_ids = [item for item in invitation_ids if item in worker_ids and item not in trusted_ids]
-    revoked_count = len(invitation_ids) - len(used_ids)
-    click.echo(f"Revoked {revoked_count:,} of {len(invitation_ids):,} invitations.")
-    for invitation_id in trusted_ids:
-        click.echo(
-            f"Worker {worker_ids[invitation_id]} stays in the run, and is no longer trusted."
-        )
-    for invitation_id in used_ids:
-        click.echo(f"{invitation_id} was already used by worker {worker_ids[invitation_id]}.")
-    if used_ids:
+    context = click.get_current_context()
+    if label is not None and invitation_argument and not context.params["directory_argument"]:
+        # The only argument is DIR.
+        run_directory = RunDirectory(EXISTING_DIRECTORY(invitation_argument, None, context))
+    elif (label is None) == (invitation_argument is None):
+        raise click.UsageError("Give either INVITATION or --label.")
+    # Unlike `Path.is_file`, this accepts an argument that is too long for a file name.
+    if os.path.isfile(text := invitation_argument or ""):
+        text = Path(text).read_text("utf-8-sig", errors="replace")
+    result = revoke_invitations(run_directory, [text], label)
+    count = sum(map(len, result))
+    click.echo(f"Revoked {count - len(result.already_used):,} of {count:,} invitations.")
+    for worker_id in result.formerly_trusted.values():
+        click.echo(f"Worker {worker_id} stays in the run, and is no longer trusted.")
+    for invitation_id, worker_id in result.already_used.items():
+        click.echo(f"{invitation_id} was already used by worker {worker_id}.")
+    if result.already_used and label is None:
         raise click.ClickException("only `stagewise evict` removes a worker that has joined.")

@@ -4,6 +4,7 @@ import click
 
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.control import start_run
+from stagewise.deployment.invitations import record_invitations
 from stagewise.deployment.run_directory import RunDirectory
 
 
@@ -15,6 +16,7 @@ def command(run_directory: RunDirectory) -> None:
     A run needs this once. Nodes that restart continue the run without it.
     """
     if start_run(run_directory):
+        record_invitations(run_directory)
         click.echo("Started. Training begins when each stage has its workers.")
     else:
         click.echo(

@@ -19,6 +19,7 @@ from stagewise.coordinator.status import create_run_status
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.invitations import RecordInvitations
 from stagewise.protocol.records import (
     OPERATOR_CHECK,
     EvictionDecision,
@@ -279,6 +280,8 @@ class Coordinator:
             step = self._ledger.state.committed_step_count
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
             return _evict_worker(self._leader, EvictionDecision(message.worker_id, evidence))
+        if isinstance(message, RecordInvitations):
+            return self._append_record(message.batch)
         if isinstance(message, RevokeInvitations):
             return self._append_record(Revocation(message.invitation_ids, message.public_keys))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")

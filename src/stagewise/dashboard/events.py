@@ -10,6 +10,7 @@ from stagewise.protocol.records import (
     Enrolment,
     Eviction,
     Initialization,
+    InvitationBatch,
     InvitationBinding,
     Rebalance,
     Record,
@@ -94,7 +95,7 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
             return [{"worker_id": worker_id} for worker_id in record.worker_ids.values()]
         case Renaming():
             return [{"worker_id": key, "name": name} for key, name in record.names.items()]
-        case Revocation():
+        case InvitationBatch() | Revocation():
             return [{"invitation_count": len(record.invitation_ids)}]
         case Rebalance():
             return [{"worker_id": m.worker_id, "stage_index": m.stage_index} for m in record.moves]

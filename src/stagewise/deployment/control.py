@@ -109,9 +109,11 @@ def present_receipt(run_directory: RunDirectory, allows_outdated: bool) -> None:
         call_leader(run_directory, request, RunStatus, STATUS_TIMEOUT_SECONDS)
 
 
-def request_leader_state(run_directory: RunDirectory) -> LedgerState:
+def request_leader_state(
+    run_directory: RunDirectory, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+) -> LedgerState:
     """Return a state that has every record that the leader has confirmed. It needs no verifier."""
-    reply = call_leader(run_directory, GetLedgerState(), EncodedLedgerState)
+    reply = call_leader(run_directory, GetLedgerState(), EncodedLedgerState, timeout_seconds)
     return msgspec.msgpack.decode(reply.data, type=LedgerState)
 
 

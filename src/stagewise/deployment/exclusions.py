@@ -82,6 +82,19 @@ def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
         )
 
 
+def store_eviction(run_directory: RunDirectory, worker_id: int) -> LedgerState:
+    """Store the ban of a worker that was just evicted, and return the state that has it."""
+    advice = f"Repeat the command to store the ban in {run_directory.path}, which `restore` reads."
+    try:
+        state = request_leader_state(run_directory)
+    except DeploymentError as error:
+        raise DeploymentError(f"{error}\n{advice}") from error
+    if worker_id not in state.evictions:
+        raise DeploymentError(f"a replaced leader answered. {advice}")
+    store_exclusions(run_directory, state)
+    return state
+
+
 def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
     """Apply the stored bans that a restored run lacks. Return (evictions, revocations)."""
     invitations, keys, errors = _read_stored_invitations(run_directory)

@@ -187,6 +187,17 @@ class Settings(Record, frozen=True):
     """Lower retention counts apply at once. Release 0.4.0 applied them at the next commit."""
 
 
+class InvitationBatch(Record, frozen=True):
+    """The operator created invitations. Each is valid without this record, which only lists it."""
+
+    unix_time: float
+    label: str
+    invitation_ids: tuple[str, ...]
+    expiry_unix_time: int | None = None
+    first_line_number: int = 1
+    """In the output of `stagewise invite`, which can span several records."""
+
+
 class Enrolment(Record, frozen=True):
     """Workers traded their invitations for identities."""
 
@@ -376,6 +387,7 @@ AnyRecord = (
     | Pause
     | Commit
     | Refusal
+    | InvitationBatch
     | InvitationBinding
     | Renaming
     | Unpinning

@@ -15,6 +15,7 @@ from stagewise.protocol.records import (
     BlobId,
     Commit,
     Evidence,
+    InvitationBatch,
     Placement,
     Validation,
     Voters,
@@ -88,7 +89,8 @@ class LedgerContents(msgspec.Struct):
     history_id: int = 0
     """The first epoch after the last `Restore`, or 0 without one. Until then, a lower bound."""
     copy_id: str = ""
-    """Of the last `Restore`."""
+    backup_unix_time: float = 0.0
+    """Both are of the last `Restore`."""
     receipt_head: tuple[int, int, str] = (0, 0, "")
     """`epoch`, `length` and `head_hash` after the last record whose loss must stop the run."""
     placements: tuple[Placement, ...] = ()
@@ -96,6 +98,8 @@ class LedgerContents(msgspec.Struct):
     workers_by_key: dict[bytes, WorkerIdentity] = {}
     changed_names: dict[int, str] = {}
     """By worker ID, the name of its last `Renaming`."""
+    invitation_batches: dict[str, InvitationBatch] = {}
+    """By the ID of their first invitation."""
     used_invitation_ids: set[str] = set()
     """The invitations that admit no new key, including the revoked ones."""
     revoked_invitation_ids: set[str] = set()

@@ -21,6 +21,7 @@ from stagewise.protocol.records import (
     Eviction,
     Genesis,
     Initialization,
+    InvitationBatch,
     InvitationBinding,
     Pause,
     Rebalance,
@@ -57,6 +58,7 @@ MAX_VALIDATION_COUNT = 512
 SCHEDULING_RECORDS = (
     Epoch,
     Assignment,
+    InvitationBatch,
     Rebalance,
     Renaming,
     Unpinning,
@@ -115,6 +117,8 @@ class LedgerState(LedgerContents):
                 ]
             case Pause():
                 self.is_paused = record.is_paused
+            case InvitationBatch():
+                self.invitation_batches[record.invitation_ids[0]] = record
             case InvitationBinding():
                 self.bound_invitations.update(record.worker_ids)
                 self.trusted_invitations.update(record.trusted_invitations)
@@ -137,6 +141,7 @@ class LedgerState(LedgerContents):
                 self.is_restored, self.checkpoints, self.routes = True, {}, {}
                 self.initial_stages = [] if self.committed_step_count else self.initial_stages
                 self.needs_unused_epoch, self.copy_id = True, record.copy_id
+                self.backup_unix_time = record.backup_unix_time
                 self.history_id = max(self.history_id, record.last_history_id)
                 if record.verifiers:
                     self.verifiers, self.topology = record.verifiers, Topology()

@@ -16,6 +16,7 @@ from stagewise.protocol.records import (
     Eviction,
     Genesis,
     Initialization,
+    InvitationBatch,
     Rebalance,
     Record,
     Refusal,
@@ -60,6 +61,8 @@ def validate_record(state: LedgerContents, record: Record) -> None:
             validate_settings(state.model, state.settings, record.values)
         case Enrolment():
             _validate_enrolment(state, record)
+        case InvitationBatch() if not record.invitation_ids:
+            raise RecordError("invitation_ids is empty")
         case Renaming():
             _validate_worker_ids(state, record.names)
         case Unpinning():

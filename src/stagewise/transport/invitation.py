@@ -37,6 +37,8 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True):
     """None lets the coordinator draw the stage."""
     trust_unix_time: int = 0
     """When the operator vouched for the worker, or 0. The trust outlasts no later restore."""
+    expiry_unix_time: int | None = None
+    """From then on it enrols nobody. A worker that has used it stays."""
 
 
 class Invitation(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -55,9 +57,11 @@ def create_invitation(
     stage_index: int | None = None,
     invitation_id: str | None = None,
     trust_unix_time: int = 0,
+    expiry_unix_time: int | None = None,
 ) -> Invitation:
     """Create an invitation. `invitation_id` is random by default."""
-    ticket = Ticket(invitation_id or secrets.token_hex(12), stage_index, trust_unix_time)
+    invitation_id = invitation_id or secrets.token_hex(12)
+    ticket = Ticket(invitation_id, stage_index, trust_unix_time, expiry_unix_time)
     body = msgspec.msgpack.encode(ticket)
     return Invitation(
         run_id=credentials.run_id,

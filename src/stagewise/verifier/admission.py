@@ -10,6 +10,7 @@ from stagewise.config import RunConfig
 from stagewise.exact import KERNEL_VERSION
 from stagewise.model.layout import list_smallest_stages
 from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.eviction_text import format_time
 from stagewise.protocol.records import OPERATOR_CHECK, Evidence, WorkerIdentity
 from stagewise.protocol.trusted import Application, LostOwner
 from stagewise.protocol.worker import (
@@ -34,6 +35,7 @@ from stagewise.transport.invitation import Ticket, open_ticket
 from stagewise.transport.peers import get_verifier_addresses, select_members
 from stagewise.transport.token_bucket import TokenBucket
 from stagewise.verifier.hosting import HostedStage
+from stagewise.verifier.ticket_expiry import is_ticket_expired
 
 NONCE_SIZE = 16
 ADMITTED_MAX_FRAME_BYTES = 8192
@@ -200,16 +202,25 @@ class Admissions:
                 await self._mirror.wait_for_length(self._mirror.state.length + 1)
             if request.public_key in self._mirror.state.revoked_keys:
                 return None
-            return await self._enrol_worker(ticket, request)
+            now = self._host.get_unix_time()
+            is_expired = is_ticket_expired(ticket, position, self._mirror.state, now)
+            return await self._enrol_worker(ticket, request, is_expired)
 
-    async def _enrol_worker(self, ticket: Ticket, request: Join) -> WorkerIdentity:
+    async def _enrol_worker(
+        self, ticket: Ticket, request: Join, is_expired: bool
+    ) -> WorkerIdentity:
         """An enrolled key uses up the invitation too, unless that key is evicted."""
         _check_ledger_continuity(self._mirror.state, request)
-        await self._redeem_ticket(ticket, request)
+        if not is_expired:
+            await self._redeem_ticket(ticket, request)
         if (identity := self._mirror.state.workers_by_key.get(request.public_key)) is not None:
             return identity
         if ticket.invitation_id in self._mirror.state.revoked_invitation_ids:
             detail = "The operator has revoked this invitation. Ask for a new one."
+            raise RequestError("invalid_invitation", detail)
+        if ticket.invitation_id not in self._mirror.state.used_invitation_ids:
+            expiry = format_time(ticket.expiry_unix_time or 0)
+            detail = f"This invitation expired on {expiry}. Ask the operator for a new one."
             raise RequestError("invalid_invitation", detail)
         raise RequestError(
             "invitation_used",

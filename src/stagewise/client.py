@@ -1,0 +1,144 @@
+"""The Python client of a run. docs/python.md is its manual.
+
+run = stagewise.Run("my-run")
+(invitation,) = run.create_invitations(label="forum", expires="7d")
+"""
+
+import asyncio
+import functools
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Literal, ParamSpec, TypeVar
+
+from stagewise.data.errors import DataError
+from stagewise.deployment import invitations
+from stagewise.deployment.control import call_leader, get_run_status
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.exclusions import store_eviction
+from stagewise.deployment.expiry import Expiry
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import check_local_path
+from stagewise.model.errors import CheckpointError
+from stagewise.protocol.base import Done
+from stagewise.protocol.status import EvictWorker, RunStatus, WorkerStatus
+from stagewise.storage.errors import StorageError
+
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+
+class RunError(Exception):
+    """A request failed. The message gives the cause and the remedy."""
+
+
+def _wrap_request(method: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
+    """Convert errors to `RunError`. A request runs an event loop, so it needs a free thread."""
+
+    @functools.wraps(method)
+    def run_request(*arguments: Parameters.args, **options: Parameters.kwargs) -> Result:
+        try:
+            if not _has_running_loop():
+                return method(*arguments, **options)
+            with ThreadPoolExecutor(1) as executor:
+                return executor.submit(method, *arguments, **options).result()
+        except (CheckpointError, DataError, DeploymentError, OSError, StorageError) as error:
+            raise RunError(str(error)) from error
+
+    return run_request
+
+
+def _has_running_loop() -> bool:
+    try:
+        return asyncio.get_running_loop().is_running()
+    except RuntimeError:
+        return False
+
+
+class Run:
+    """The operator's commands on a run directory. Methods block, and threads may share a `Run`."""
+
+    @_wrap_request
+    def __init__(self, directory: str | os.PathLike[str]) -> None:
+        self._directory = RunDirectory(Path(directory).absolute())
+        self._directory.refuse_backup()
+        self._directory.read_config()
+
+    @_wrap_request
+    def get_status(self) -> RunStatus:
+        """Return what `stagewise status --json` prints."""
+        return get_run_status(self._directory)
+
+    @_wrap_request
+    def create_invitations(
+        self,
+        count: int = 1,
+        *,
+        label: str = "",
+        expires: Expiry | None = None,
+        stage_index: int | None = None,
+        is_trusted: bool = False,
+    ) -> list[invitations.IssuedInvitation]:
+        """Like `stagewise invite`. `expires` may also be a `datetime` or a `timedelta`."""
+        return invitations.issue_invitations(
+            self._directory, count, stage_index, label, is_trusted, expires
+        )
+
+    @_wrap_request
+    def list_invitations(
+        self, *, label: str | None = None, allows_outdated: bool = False
+    ) -> list[invitations.InvitationStatus]:
+        """Return the invitations of all operators, or only those with `label`."""
+        statuses = invitations.get_invitations(self._directory, allows_outdated)
+        return [status for status in statuses if label in (None, status.label)]
+
+    @_wrap_request
+    def revoke_invitations(
+        self, *ids_or_texts: str, label: str | None = None
+    ) -> invitations.RevocationResult:
+        """Revoke the unused ones of `ids_or_texts` or `label`, and the trust of the used ones."""
+        if bool(ids_or_texts) == (label is not None):
+            raise RunError("give either ids_or_texts or label")
+        return invitations.revoke_invitations(self._directory, ids_or_texts, label)
+
+    @_wrap_request
+    def list_evictions(self, *, allows_outdated: bool = False) -> list[WorkerStatus]:
+        """Return the evicted workers, each with its `evidence`."""
+        status = get_run_status(self._directory)
+        if not (status.is_current or allows_outdated):
+            raise RunError(
+                "too few trusted nodes answer to rule out later evictions. Start them, or pass "
+                "allows_outdated=True."
+            )
+        return [worker for worker in status.workers if worker.state == "evicted"]
+
+    @_wrap_request
+    def evict_worker(self, worker_id: int, reason: str = "evicted by the operator") -> None:
+        """Evict a worker permanently. The volunteer sees `reason`."""
+        if not isinstance(worker_id, int) or not 0 <= worker_id < 2**63:
+            raise RunError(f"worker_id is {worker_id!r}, and must be the integer ID of a worker")
+        call_leader(self._directory, EvictWorker(worker_id, str(reason)), Done)
+        store_eviction(self._directory, worker_id)
+
+    @_wrap_request
+    def export_model(
+        self,
+        output: str | os.PathLike[str],
+        *,
+        step: int | None = None,
+        dtype: Literal["float32", "bfloat16"] = "float32",
+        tokenizer: str | None = None,
+        allows_outdated: bool = False,
+    ) -> int:
+        """Like `stagewise export`. Return the number of steps that the model has been trained."""
+        from stagewise.deployment.export import export_step
+
+        return export_step(
+            self._directory,
+            Path(check_local_path(os.fspath(output))),
+            step,
+            dtype,
+            tokenizer,
+            allows_outdated,
+        )
