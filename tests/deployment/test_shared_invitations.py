@@ -71,14 +71,14 @@ def test_expired_invitation_enrols_nobody_and_its_worker_outlasts_a_restore(tmp_
     with Machines(tmp_path, 1) as machines:
         machines.start_run()
         run = stagewise.Run(machines.operator)
-        machines.pause_run()
-        machines.wait_for_status(lambda status: status["stages"][0]["weights_hash"])
+        machines.start_worker("first", machines.create_invitation())
+        machines.wait_for_more_steps(1)
+        machines.kill_nodes("first")
         invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
-        invoke_command("resume", machines.operator)
         options = "-n2", "--label=short", "--expires=1s"
         used, unused = invoke_command("invite", machines.operator, *options).split()
         machines.start_worker("worker", run.create_invitations(expires="1h")[0].text)
-        machines.wait_for_more_steps(1)
+        machines.wait_for_more_steps(6)
         wait_until(lambda: list_states(run, "short") == ["expired", "expired"])
         assert "expired on" in read_refusal(machines, "late", unused)
         machines.kill_nodes("worker")
