@@ -1,6 +1,6 @@
 """`stagewise evict` needs the leader twice: for the eviction, and for the stored ban."""
 
-from stagewise.cli import evict
+from stagewise.deployment import exclusions
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
 
@@ -10,14 +10,14 @@ def test_evict_asks_for_a_repetition_if_the_leader_ends_after_the_eviction(tmp_p
         machines.start_run()
         machines.start_worker("worker", machines.create_invitation())
         machines.wait_for_more_steps(1)
-        request_leader_state = evict.request_leader_state
+        request_leader_state = exclusions.request_leader_state
 
         def kill_leader_and_request_state(run_directory):
             machines.kill_nodes("coordinator-0")
             return request_leader_state(run_directory)
 
         with monkeypatch.context() as patch:
-            patch.setattr(evict, "request_leader_state", kill_leader_and_request_state)
+            patch.setattr(exclusions, "request_leader_state", kill_leader_and_request_state)
             output = invoke_command("evict", 0, machines.operator, expected_status=1)
         assert "Worker 0 is evicted" in output
         assert "Repeat the command" in output

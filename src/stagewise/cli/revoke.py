@@ -25,7 +25,8 @@ def command(
     context = click.get_current_context()
     if label is not None and invitation_argument and not context.params["directory_argument"]:
         # The only argument is DIR.
-        run_directory = RunDirectory(EXISTING_DIRECTORY(invitation_argument, None, context))
+        EXISTING_DIRECTORY.convert(invitation_argument, None, context)
+        run_directory = RunDirectory(Path(invitation_argument))
     elif (label is None) == (invitation_argument is None):
         raise click.UsageError("Give either INVITATION or --label.")
     # Unlike `Path.is_file`, this accepts an argument that is too long for a file name.
