@@ -27,7 +27,7 @@ from benchmarks.detection.clean_run import SCHEDULE
 from benchmarks.goodput import machines
 from stagewise.config import RunConfig
 from stagewise.deployment import trusted_nodes
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.messages import NodeSpec
@@ -39,7 +39,7 @@ from stagewise.testing.harness.options import create_parser, create_settings
 from stagewise.testing.harness.report import RunTotals
 from stagewise.testing.harness.scenario import Scenario, add_disturbances, patch_learning_rate
 from stagewise.testing.harness.workload import Workload
-from stagewise.transport.identity import SECRET_BYTES, Credentials
+from stagewise.transport.identity import SECRET_BYTES
 from stagewise.transport.invitation import create_invitation
 
 SCENARIO_FILE_NAME = "scenario.json"
@@ -131,9 +131,9 @@ class DisturbedCluster(LocalCluster):
         return is_drawn
 
     def _replace_identity(self, spec: NodeSpec, invitation_id: str) -> None:
-        credentials = Credentials.load(self.run_directory.get_credentials_directory(OPERATOR_NAME))
+        authority = self.run_directory.load_authority()
         invitation = create_invitation(
-            credentials, self.config.cluster, spec.stage_index, invitation_id=invitation_id
+            authority, self.config.cluster, spec.stage_index, invitation_id=invitation_id
         )
         private_key = self._generator.randbytes(SECRET_BYTES)
         worker = replace(spec.worker, invitation=invitation, private_key=private_key)
@@ -151,12 +151,12 @@ class ClusterShard(DisturbedCluster):
 
     def _provision_nodes(self, stack: contextlib.ExitStack) -> None:
         config, options = self.config, self._options
-        credentials = machines.provision_machine(
+        authority = machines.provision_machine(
             self.run_directory, config, options.secret, creates_ledger=options.index == 0
         )
         self.nodes = {
             spec.name: replace(spec, hook=self.node_hook)
-            for spec in create_node_specs(config, credentials, attacks={})
+            for spec in create_node_specs(config, authority, attacks={})
             if machines.get_machine_index(spec, config, len(options.machines), 0) == options.index
         }
 

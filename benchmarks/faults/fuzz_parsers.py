@@ -20,8 +20,14 @@ from msgspec import inspect
 from stagewise.config import ClusterConfig
 from stagewise.protocol import framing
 from stagewise.transport import identity, invitation
+from stagewise.transport.authority import (
+    CREDENTIALS_FILE_NAME,
+    Authority,
+    read_credentials,
+    save_credentials,
+)
 
-CREDENTIALS = identity.Credentials("operator", bytes(range(32)))
+AUTHORITY = Authority.create(bytes(range(32)))
 SPECIAL_SEQUENCES = [
     *(bytes([marker]) + b"\xff" * 4 for marker in b"\xc6\xc9\xdb\xdd\xdf"),
     *(nested * 3000 for nested in (b"\x91", b"\x81\x00", b"[", b'{"a":')),
@@ -113,22 +119,22 @@ def create_invitation_target(generator: random.Random, directory: Path) -> Targe
             encoded = mutate_input(encoded, [encoded], generator)
         text = invitation.INVITATION_PREFIX + encoded.decode("latin-1")
         parsed = invitation.parse_invitation(text)
-        invitation.open_ticket(CREDENTIALS.run_secret, parsed.ticket)
+        invitation.open_ticket(AUTHORITY.ticket_keys, parsed.ticket)
 
     cluster = ClusterConfig(verifiers=("a.example:1", "[::1]:2"))
-    corpus = [msgspec.msgpack.encode(invitation.create_invitation(CREDENTIALS, cluster, 3, "id"))]
+    corpus = [msgspec.msgpack.encode(invitation.create_invitation(AUTHORITY, cluster, 3, "id"))]
     return corpus, parse_body, invitation.InvitationError
 
 
 def create_credentials_target(generator: random.Random, directory: Path) -> Target:
     def load_credentials(data: bytes) -> None:
         path.write_bytes(data)
-        loaded = identity.Credentials.load(directory)
-        assert loaded.run_secret == CREDENTIALS.run_secret
+        loaded = read_credentials(directory)
+        assert loaded == AUTHORITY
         loaded.encode_certificate_and_key()
 
-    path = directory / identity.CREDENTIALS_FILE_NAME
-    CREDENTIALS.save(directory)
+    path = directory / CREDENTIALS_FILE_NAME
+    save_credentials(directory, AUTHORITY)
     return [path.read_bytes()], load_credentials, identity.CredentialsError
 
 

@@ -12,7 +12,10 @@ from stagewise.files import replace_file
 from stagewise.launcher.heap import get_memory_limit
 from stagewise.launcher.messages import NodeSpec
 from stagewise.launcher.topology import get_verifier_count
-from stagewise.transport.identity import Credentials
+from stagewise.transport.authority import (
+    Authority,
+    save_credentials,
+)
 
 COORDINATOR_PORT_OFFSET = 100
 
@@ -60,11 +63,11 @@ def get_machine_index(spec: NodeSpec, config: RunConfig, machine_count: int, spr
 
 def provision_machine(
     run_directory: RunDirectory, config: RunConfig, secret: str, creates_ledger: bool
-) -> Credentials:
+) -> Authority:
     """Write the run file, and the credentials that every machine derives from `secret`."""
-    credentials = Credentials(OPERATOR_NAME, hashlib.sha256(secret.encode()).digest())
-    credentials.save(run_directory.get_credentials_directory(OPERATOR_NAME))
+    authority = Authority.create(hashlib.sha256(secret.encode()).digest())
+    save_credentials(run_directory.get_credentials_directory(OPERATOR_NAME), authority)
     provision_run(run_directory, config)
     if creates_ledger:
         replace_file(run_directory.new_run_marker, b"")
-    return credentials
+    return authority

@@ -165,10 +165,10 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         lock_descriptor = stack.enter_context(lock_run_directory(run_directory))
         creates_ledger = options.new and options.index == 0
-        credentials = provision_machine(run_directory, config, options.secret, creates_ledger)
+        authority = provision_machine(run_directory, config, options.secret, creates_ledger)
         plan = extend_attack_plan(AttackPlan(), options.attack, config)
         write_attack_plan(run_directory, plan)
-        all_specs = create_node_specs(config, credentials, plan.attacks)
+        all_specs = create_node_specs(config, authority, plan.attacks)
         specs = select_node_specs(all_specs, config, options)
         if options.kernel_links:
             create_kernel_links(config, specs, options, stack)

@@ -31,8 +31,9 @@ from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId
 from stagewise.transport import tls
-from stagewise.transport.identity import Credentials
-from stagewise.transport.invitation import create_invitation
+from stagewise.transport.authority import (
+    Authority,
+)
 from stagewise.transport.link import MEGABIT
 from stagewise.transport.system import SystemHost, create_host, run_event_loop
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
@@ -175,8 +176,8 @@ def main() -> None:
     parser.add_argument("--round-trip-ms", type=float, default=85.0)
     parser.add_argument("--send-buffer-mib", type=int, default=4, help="the verifier's maximum")
     parser.add_argument("--steps", type=int, default=3)
-    options, credentials = parser.parse_args(), Credentials.generate("verifier-0")
-    certificate = create_invitation(credentials, CONFIG.cluster, None, "").authority_certificate
+    options, credentials = parser.parse_args(), Authority.create().issue_credentials("verifier-0")
+    certificate = credentials.authority_certificate
     with tempfile.TemporaryDirectory() as directory:
         options.directory = Path(directory)
         devices = [enter_new_namespace(VERIFIER_ADDRESS)]

@@ -27,7 +27,9 @@ from stagewise.storage.files import open_local_log, read_state
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
-from stagewise.transport.identity import Credentials
+from stagewise.transport.authority import (
+    Authority,
+)
 from stagewise.transport.peers import Peers
 from stagewise.transport.system import create_host, run_event_loop
 from tests.etcd import EtcdCluster, find_free_ports
@@ -58,12 +60,12 @@ class Nodes:
 
     def __init__(self, directory: Path, config: RunConfig, stack: AsyncExitStack) -> None:
         self._directory, self._config, self._stack = directory, config, stack
-        self._credentials = Credentials.generate()
+        self._authority = Authority.create()
 
     def _open_node(self, name: str):
         log = open_local_log(self._directory / name)
         self._stack.push_async_callback(log.close)
-        return create_host(self._directory / name, self._credentials.issue_credentials(name)), log
+        return create_host(self._directory / name, self._authority.issue_credentials(name)), log
 
     async def start_mirror(self, index: int) -> LedgerMirror:
         host, log = self._open_node(f"verifier-{index}")

@@ -6,7 +6,7 @@ import math
 from benchmarks.real_size.workers import Replies
 from stagewise.codecs.stage import StageCodecs
 from stagewise.deployment.blob_transfer import transfer_blobs
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Done, Message
@@ -29,8 +29,8 @@ async def wait_for_steps(run_directory: RunDirectory, step_count: int) -> Ledger
 
 async def join_workers(run_directory: RunDirectory, stage_index: int, state: LedgerState) -> None:
     """Each downloads the weights as fast as the verifier sends them, and then leaves."""
-    config, credentials = run_directory.read_config(), run_directory.load_credentials(OPERATOR_NAME)
-    host = create_host(run_directory.path, credentials.authority_certificate)
+    config, authority = run_directory.read_config(), run_directory.load_authority()
+    host = create_host(run_directory.path, authority.certificate)
     codecs = StageCodecs(create_layout(state.model, stage_index), config.compression)
     replies = Replies(codecs)
 
@@ -42,7 +42,7 @@ async def join_workers(run_directory: RunDirectory, stage_index: int, state: Led
                 completed.append(name)
             return replies.create_reply(request)
 
-        invitation = create_invitation(credentials, config.cluster, stage_index, name)
+        invitation = create_invitation(authority, config.cluster, stage_index, name)
         joiner = Joiner(host, invitation, WorkerKey.generate(), name, math.inf, {})
         connection, _ = await joiner.join_owner(None)
         connection.handler = handle_request

@@ -13,7 +13,7 @@ import numpy as np
 import torch
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Done, Message, RequestError
@@ -145,12 +145,12 @@ async def run_worker(joiner: Joiner, replies: Replies, downloads_weights: bool) 
 
 
 async def run_workers(run_directory: RunDirectory, stage_index: int, process_index: int) -> None:
-    config, credentials = run_directory.read_config(), run_directory.load_credentials(OPERATOR_NAME)
-    host = create_host(run_directory.path, credentials.authority_certificate)
+    config, authority = run_directory.read_config(), run_directory.load_authority()
+    host = create_host(run_directory.path, authority.certificate)
     replies = Replies(StageCodecs(create_layout(config.model, stage_index), config.compression))
 
     def create_joiner(stage_index: int, name: str) -> Joiner:
-        invitation = create_invitation(credentials, config.cluster, stage_index, name)
+        invitation = create_invitation(authority, config.cluster, stage_index, name)
         return Joiner(host, invitation, WorkerKey.generate(), name, math.inf, {})
 
     if process_index == 0:  # A neighbour's commits must name an enrolled worker.

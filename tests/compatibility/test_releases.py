@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.codecs.replica import hash_weights
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config, read_settings
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.deployment.volunteer import KEY_FILE_NAME, read_invitation
@@ -127,10 +127,10 @@ def test_sample_ids_select_the_same_tokens(run_directory):
 
 
 def test_invitation_and_worker_key_are_still_valid(run_directory):
-    credentials = run_directory.load_credentials(OPERATOR_NAME)
+    authority = run_directory.load_authority()
     invitation = read_invitation(str(run_directory.path / "invitation.txt"))
-    assert invitation.authority_certificate == credentials.authority_certificate
-    assert open_ticket(credentials.run_secret, invitation.ticket) is not None
+    assert invitation.authority_certificate == authority.certificate
+    assert open_ticket(authority.ticket_keys, invitation.ticket) is not None
     WorkerKey.load(run_directory.path / KEY_FILE_NAME)
 
 

@@ -66,7 +66,7 @@ def test_deployment_continues_from_a_slow_backup_of_a_live_run(tmp_path, monkeyp
         machines.start_worker("early", machines.create_invitation())
         reported_count = machines.wait_for_more_steps(3)["committed_step_count"]
         completed = delay_first_download(machines, monkeypatch)
-        invoke_command("backup", machines.operator, "-o", backup)
+        invoke_command("backup", machines.operator, "-o", backup, "--include-secret")
         saved = read_state(backup)
         assert completed and saved.committed_step_count >= reported_count
         assert backup.stat().st_mode & 0o077 == 0

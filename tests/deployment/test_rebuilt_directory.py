@@ -22,7 +22,7 @@ def machines(tmp_path_factory):
 
 @pytest.fixture
 def rebuilt(machines, tmp_path):
-    invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
+    invoke_command("backup", machines.operator, "-o", tmp_path / "backup", "--include-secret")
     shutil.copytree(tmp_path / "backup/credentials", tmp_path / "rebuilt/credentials")
     shutil.copy(tmp_path / "backup/run.toml", tmp_path / "rebuilt")
     return tmp_path / "rebuilt"

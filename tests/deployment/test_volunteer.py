@@ -17,11 +17,14 @@ from stagewise.deployment.volunteer import (
     save_invitation,
     save_known_verifiers,
 )
-from stagewise.transport.identity import SECRET_BYTES, Credentials
+from stagewise.transport.authority import (
+    Authority,
+)
+from stagewise.transport.identity import SECRET_BYTES
 from stagewise.transport.invitation import create_invitation, format_invitation
 
 INVITATION = create_invitation(
-    Credentials("operator", bytes(SECRET_BYTES)), ClusterConfig(verifiers=("host:1",))
+    Authority.create(bytes(SECRET_BYTES)), ClusterConfig(verifiers=("host:1",))
 )
 INTERRUPTED_PROGRAM = """
 import asyncio, contextlib, pathlib, signal, threading

@@ -14,18 +14,20 @@ from stagewise.deployment.run_file import load_config
 from stagewise.launcher import resources
 from stagewise.launcher.attackers import AttackPlan, extend_attack_plan
 from stagewise.launcher.topology import create_node_specs
-from stagewise.transport.identity import Credentials
+from stagewise.transport.authority import (
+    Authority,
+)
 from stagewise.transport.invitation import open_ticket
 from stagewise.transport.peers import parse_address
 from tests.cluster import create_config
 
-CREDENTIALS = Credentials("operator", bytes(32))
+AUTHORITY = Authority.create(bytes(32))
 
 
 def create_worker_specs(preset, *overrides):
     config = load_config(preset=preset, overrides=overrides)
     config = replace(config, cluster=ClusterConfig(verifiers=("127.0.0.1:1",)))
-    return [spec for spec in create_node_specs(config, CREDENTIALS, {}) if spec.worker]
+    return [spec for spec in create_node_specs(config, AUTHORITY, {}) if spec.worker]
 
 
 def test_home_links_follow_the_scaled_distribution_and_the_seed():
@@ -43,7 +45,7 @@ def test_each_worker_has_its_own_key_and_an_invitation_for_its_stage():
     assert len({spec.worker.private_key for spec in specs}) == len(specs)
     assert sum(spec.worker.uses_reference_backend for spec in specs) == 96
     for spec in specs:
-        ticket = open_ticket(CREDENTIALS.run_secret, spec.worker.invitation.ticket)
+        ticket = open_ticket(AUTHORITY.ticket_keys, spec.worker.invitation.ticket)
         assert (ticket.stage_index, spec.link) == (spec.stage_index, None)
 
 

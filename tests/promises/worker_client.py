@@ -5,7 +5,6 @@ import contextlib
 from collections import deque
 from collections.abc import AsyncIterator
 
-from stagewise.deployment.run_directory import OPERATOR_NAME
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.protocol.base import Done, Failure, Message
 from stagewise.protocol.framing import (
@@ -110,8 +109,8 @@ class WorkerClient:
 
 
 def invite_worker(cluster: LocalCluster, stage_index: int) -> Invitation:
-    credentials = cluster.run_directory.load_credentials(OPERATOR_NAME)
-    return create_invitation(credentials, cluster.config.cluster, stage_index)
+    authority = cluster.run_directory.load_authority()
+    return create_invitation(authority, cluster.config.cluster, stage_index)
 
 
 @contextlib.asynccontextmanager

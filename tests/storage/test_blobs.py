@@ -18,7 +18,9 @@ from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.files import read_blob
 from stagewise.storage.ledger_state import LedgerState
-from stagewise.transport.identity import Credentials
+from stagewise.transport.authority import (
+    Authority,
+)
 from stagewise.transport.peers import Peers
 from stagewise.transport.system import create_host
 from tests.storage.records import create_first_records, create_state, generate_history
@@ -55,7 +57,7 @@ def run_with_nodes(tmp_path, monkeypatch):
     monkeypatch.setattr(blobs, "MAX_INLINE_BYTES", 2 * CHUNK_BYTES)
 
     async def run_test(test):
-        names, root = [f"verifier-{index}" for index in range(3)], Credentials.generate()
+        names, root = [f"verifier-{index}" for index in range(3)], Authority.create()
         nodes = [await start_node(tmp_path / name, root.issue_credentials(name)) for name in names]
         addresses = tuple(node.listener.address for node in nodes)
         config = RunConfig(cluster=ClusterConfig(verifiers=addresses))

@@ -3,10 +3,11 @@
 import pytest
 
 from benchmarks.goodput.kernel_links import draw_link, get_class_round_trip, get_delay_class
-from stagewise.deployment.run_directory import OPERATOR_NAME
 from stagewise.deployment.run_file import load_config
 from stagewise.launcher.topology import create_node_specs
-from stagewise.transport.identity import Credentials
+from stagewise.transport.authority import (
+    Authority,
+)
 
 CLASS_COUNT = 8
 CLASS_WIDTH_SECONDS = (0.015 - 0.002) / CLASS_COUNT
@@ -14,7 +15,7 @@ CLASS_WIDTH_SECONDS = (0.015 - 0.002) / CLASS_COUNT
 
 def test_workers_get_the_emulated_links_and_the_nearest_delay_class():
     config = load_config(preset="home", overrides=["training.seed=3"])
-    specs = create_node_specs(config, Credentials.generate(OPERATOR_NAME), {})
+    specs = create_node_specs(config, Authority.create(), {})
     workers = [spec for spec in specs if spec.worker]
     assert len(workers) == 480
     for spec in workers:

@@ -5,8 +5,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stagewise.config import ClusterConfig
+from stagewise.transport.authority import Authority, read_credentials, save_credentials
 from stagewise.transport.identity import (
-    Credentials,
     CredentialsError,
     WorkerKey,
     is_signature_valid,
@@ -20,24 +20,24 @@ from stagewise.transport.invitation import (
     parse_invitation,
 )
 
-CREDENTIALS = Credentials("operator", bytes(range(32)))
+AUTHORITY = Authority.create(bytes(range(32)))
 CLUSTER = ClusterConfig(coordinators=("a.example:1",), verifiers=("b.example:2", "[::1]:3"))
-INVITATION = create_invitation(CREDENTIALS, CLUSTER, invitation_id="first")
+INVITATION = create_invitation(AUTHORITY, CLUSTER, invitation_id="first")
 TEXT = format_invitation(INVITATION)
 seeded = settings(derandomize=True, deadline=None, database=None)
 
 
 def test_credentials_and_keys_are_saved_privately(tmp_path):
-    CREDENTIALS.issue_credentials("verifier-3").save(tmp_path / "node")
-    loaded = Credentials.load(tmp_path / "node")
-    assert (loaded.name, loaded.run_id) == ("verifier-3", CREDENTIALS.run_id)
-    assert loaded.authority_certificate == CREDENTIALS.authority_certificate
+    save_credentials(tmp_path / "node", AUTHORITY.issue_credentials("verifier-3"))
+    loaded = read_credentials(tmp_path / "node")
+    assert (loaded.name, loaded.run_id) == ("verifier-3", AUTHORITY.run_id)
+    assert loaded.authority_certificate == AUTHORITY.certificate
     key = WorkerKey.generate()
     key.save(tmp_path / "node" / "key")
     assert WorkerKey.load(tmp_path / "node" / "key").public_key == key.public_key
     assert [path.stat().st_mode & 0o777 for path in (tmp_path / "node").iterdir()] == [0o600] * 2
     with pytest.raises(CredentialsError, match="cannot read"):
-        Credentials.load(tmp_path)
+        read_credentials(tmp_path)
 
 
 @seeded
@@ -53,13 +53,13 @@ def test_only_the_true_key_and_signature_are_valid(public_key, signature):
 @seeded
 @given(st.none() | st.integers(0, 1000), st.text(min_size=1), st.integers(1, 200))
 def test_invitation_survives_line_wrapping(stage_index, invitation_id, width):
-    invitation = create_invitation(CREDENTIALS, CLUSTER, stage_index, invitation_id)
+    invitation = create_invitation(AUTHORITY, CLUSTER, stage_index, invitation_id)
     text = format_invitation(invitation)
     lines = [text[start : start + width] for start in range(0, len(text), width)]
     parsed = parse_invitation("\ufeff " + "\r\n".join(lines) + "\r\n")
     assert parsed == invitation
     assert list(parsed.entry_points) == ["verifier-0", "verifier-1"]
-    assert open_ticket(CREDENTIALS.run_secret, parsed.ticket) == Ticket(invitation_id, stage_index)
+    assert open_ticket(AUTHORITY.ticket_keys, parsed.ticket) == Ticket(invitation_id, stage_index)
 
 
 def test_every_truncated_invitation_is_refused():
@@ -69,8 +69,8 @@ def test_every_truncated_invitation_is_refused():
 
 
 def test_altered_or_foreign_ticket_is_refused():
-    assert open_ticket(bytes(32), INVITATION.ticket) is None
+    assert open_ticket(Authority.create(bytes(32)).ticket_keys, INVITATION.ticket) is None
     for index in range(len(INVITATION.ticket)):
         ticket = bytearray(INVITATION.ticket)
         ticket[index] ^= 1
-        assert open_ticket(CREDENTIALS.run_secret, bytes(ticket)) is None
+        assert open_ticket(AUTHORITY.ticket_keys, bytes(ticket)) is None

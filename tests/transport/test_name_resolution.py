@@ -11,14 +11,15 @@ from aiohttp import web
 
 from stagewise.config import ClusterConfig
 from stagewise.storage.etcd_log import EtcdLog
-from stagewise.transport.identity import Credentials
+from stagewise.transport.authority import Authority
 from stagewise.transport.peers import parse_address
 from stagewise.transport.resolver import resolve_host
 from stagewise.transport.system import run_event_loop
 from stagewise.transport.tls import TlsNetwork
 from tests.resolver import MockResolver, needs_ipv6
 
-OPERATOR = Credentials("operator", bytes(32))
+AUTHORITY = Authority.create(bytes(32))
+OPERATOR = AUTHORITY.issue_credentials("operator")
 DIAL_COUNT = 64
 """More than any event loop's pool has threads."""
 
@@ -41,7 +42,7 @@ def run_with_resolver(request, monkeypatch):
 
 @contextlib.asynccontextmanager
 async def serve_node(host):
-    network = TlsNetwork(OPERATOR.issue_credentials("verifier-0"), None)
+    network = TlsNetwork(AUTHORITY.issue_credentials("verifier-0"), None)
     with contextlib.closing(await network.listen(f"{host}:0", lambda _: None)) as listener:
         yield parse_address(listener.address)[1]
 

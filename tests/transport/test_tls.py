@@ -15,14 +15,15 @@ from cryptography import x509
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Done
 from stagewise.protocol.worker import Challenge, Hello, LinkSample, Tensors
-from stagewise.transport.identity import Credentials
+from stagewise.transport.authority import Authority
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import Peers, parse_address
 from stagewise.transport.system import create_host, run_event_loop
 from stagewise.transport.tls import _SO_MAX_PACING_RATE, TlsNetwork, create_tls_context
 
-OPERATOR = Credentials("operator", bytes(32))
-OTHER_RUN = Credentials("operator", bytes(range(32)))
+AUTHORITY = Authority.create(bytes(32))
+OPERATOR = AUTHORITY.issue_credentials("operator")
+OTHER_RUN = Authority.create(bytes(range(32))).issue_credentials("operator")
 
 
 class EchoServer:
@@ -33,7 +34,7 @@ class EchoServer:
         self.uses_threads = uses_threads
 
     async def start(self, address="127.0.0.1:0"):
-        network = TlsNetwork(OPERATOR.issue_credentials("verifier-0"), None, self.uses_threads)
+        network = TlsNetwork(AUTHORITY.issue_credentials("verifier-0"), None, self.uses_threads)
         self.listener = await network.listen(address, self.accept_connection)
 
     def accept_connection(self, connection):
@@ -157,7 +158,7 @@ def test_client_of_another_run_or_tls_version_is_refused(run_with_server):
 
 
 def test_certificates_are_valid_at_any_date():
-    certificate = x509.load_pem_x509_certificate(OPERATOR.encode_certificate_and_key())
+    certificate = x509.load_pem_x509_certificate(OPERATOR.certificate_and_key.encode())
     assert certificate.not_valid_before_utc.year < 1970
     assert certificate.not_valid_after_utc.year == 9999
 

@@ -19,14 +19,30 @@ from stagewise.deployment.run_directory import RunDirectory
     type=OUTPUT_DIRECTORY,
     help="The backup directory to create.",
 )
+@click.option(
+    "--include-secret",
+    "includes_secret",
+    is_flag=True,
+    help="Also copy the secret that controls the run, so that the backup can replace a lost DIR.",
+)
 @outdated_option
-def command(run_directory: RunDirectory, output_directory: Path, allows_outdated: bool) -> None:
+def command(
+    run_directory: RunDirectory,
+    output_directory: Path,
+    allows_outdated: bool,
+    includes_secret: bool,
+) -> None:
     """Copy the last committed step, with all that `stagewise restore` needs to continue from it.
 
     The run may be stopped or running.
     """
-    manifest = create_backup(run_directory, output_directory, allows_outdated)
+    manifest = create_backup(run_directory, output_directory, allows_outdated, includes_secret)
     click.echo(
         f"Backed up run {manifest.run_id} after {manifest.committed_step_count:,} steps to "
-        f"{output_directory}. It holds the run's secret."
+        f"{output_directory}."
+    )
+    click.echo(
+        "It holds the run's secret."
+        if includes_secret
+        else "It omits the run's secret. Keep a copy of credentials/operator/ from `init`."
     )

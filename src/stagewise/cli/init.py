@@ -316,7 +316,8 @@ def _format_next_steps(
     lines = ["", "Next:"]
     lines.append(f"- To change a setting or an address, edit {run_directory.run_file} and run")
     lines.append(f"  `stagewise init {directory}` again.")
-    lines.append(f"- Copy each directory in {bundles} to its machine. Each holds the run's secret.")
+    lines.append(f"- Copy each directory in {bundles} to its machine.")
+    lines.append(f"- Keep a private copy of {directory}/credentials, which controls the run.")
     lines += [
         f"- Each coordinator must have {source.path}"
         for source in config.data.sources

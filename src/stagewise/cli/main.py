@@ -38,6 +38,7 @@ COMMAND_SUMMARIES = {
     "configure": "Change the settings of a running run.",
     "rollback": "Return a run to a retained earlier step.",
     "evict": "Evict a worker permanently.",
+    "rotate-credentials": "Replace the run's secret and the keys of its trusted nodes.",
     "audit": "Check the ledger and the stored weights.",
     "contributions": "List the committed steps that a worker contributed to.",
     "evaluate": "Compute the validation loss of a committed step.",

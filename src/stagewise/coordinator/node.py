@@ -229,6 +229,8 @@ class Coordinator:
         get_number = functools.cache(self._command_order.assign_number)
 
         def handle_in_order(message: Message) -> Message | Awaitable[Message]:
+            if isinstance(message, GetCoordinatorStatus):
+                return self._ledger.handle_request(message)
             if not isinstance(message, GetStatus):
                 self._command_order.admit_request(get_number(), message)
             if isinstance(result := self._handle_operator(connection, message), Message):
@@ -239,9 +241,10 @@ class Coordinator:
             handler.add_done_callback(lambda _: get_number())
             return handler
 
-        if connection.peer_name == "operator":
+        # A coordinator can append any record, so commands may also run from its bundle.
+        if (connection.peer_name or "").startswith(("operator", "coordinator-")):
             connection.handler = handle_in_order
-        elif (connection.peer_name or "").startswith(("coordinator-", "verifier-")):
+        elif (connection.peer_name or "").startswith("verifier-"):
             connection.handler = self._ledger.handle_request
         else:
             connection.close("a coordinator accepts only the operator and trusted nodes")
@@ -259,8 +262,6 @@ class Coordinator:
     ) -> Message | Awaitable[Message]:
         if isinstance(message, GetStatus):
             return self._report_status(message.reported_position)
-        if isinstance(message, GetCoordinatorStatus):
-            return self._ledger.handle_request(message)
         if isinstance(message, StartRun):
             return self._start_run(message.run_id)
         if self._leader is None:

@@ -2,14 +2,15 @@
 
 backup.json            the `Manifest`
 run.toml               the run file
-credentials/operator/  the run's secret
+credentials/operator/  only on request: the run's secret
+detector-secrets.json  otherwise: the keys of the baselines' projections
 ledger.sqlite          every record up to the step: data cursor, enrolments and evictions
 blobs/                 the weights, optimizer state and detector state of every stage
 invitations/           the IDs of the invitations
 exclusions/            the bans of the whole ledger, if the step is not its last
 checkpoint-metadata/   the configuration and the tokenizer of `model.checkpoint`
 trained-data.json      the data of the runs from which `init --from-run` took the weights
-launcher/              `local` only: the record of who attacks
+launcher/              `local` only: the record of who attacks, and the workers' keys
 """
 
 import asyncio
@@ -28,6 +29,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from stagewise.config import ClusterConfig
+from stagewise.deployment.backup_credentials import create_copy_authority, store_backup_keys
 from stagewise.deployment.blob_lease import suspend_collection
 from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.checkpoint_metadata import METADATA_DIRECTORY_NAME
@@ -38,7 +40,7 @@ from stagewise.deployment.exclusions import (
     store_exclusions,
 )
 from stagewise.deployment.lineage import TRAINED_DATA_FILE_NAME
-from stagewise.deployment.provisioning import update_run_files
+from stagewise.deployment.provisioning import update_run_files, write_node_credentials
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, LedgerView, open_ledger
 from stagewise.deployment.rendering import update_run_file
 from stagewise.deployment.run_directory import (
@@ -70,6 +72,7 @@ from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
 from stagewise.storage.settings import identify_settings, select_latest_config
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
+from stagewise.transport.authority import save_credentials
 from stagewise.transport.peers import Peers, extend_cluster, get_node_addresses, parse_address
 from stagewise.transport.system import create_host
 
@@ -108,12 +111,16 @@ class RestoreResult(NamedTuple):
 
 
 def create_backup(
-    run_directory: RunDirectory, output_directory: Path, allows_outdated: bool = False
+    run_directory: RunDirectory,
+    output_directory: Path,
+    allows_outdated: bool = False,
+    includes_secret: bool = False,
 ) -> Manifest:
     """Copy the last committed step. The manifest appears only once the backup is complete."""
     if not _is_empty(output_directory):
         raise DeploymentError(f"{output_directory} is not empty. Use a new directory.")
-    # The backup holds the run's secret.
+    if includes_secret:
+        run_directory.load_authority()  # Fail before the long copy.
     with stage_directory(output_directory, MANIFEST_FILE_NAME, is_private=True) as staging:
         lease_id = None
         for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
@@ -131,10 +138,10 @@ def create_backup(
         _copy_run_files(
             run_directory,
             RunDirectory(staging),
-            [],
             _read_portable_run_file(run_directory).encode(),
         )
         _update_run_file(RunDirectory(staging))
+        store_backup_keys(run_directory, RunDirectory(staging), includes_secret)
         write_json(staging / MANIFEST_FILE_NAME, manifest)
     return manifest
 
@@ -204,7 +211,7 @@ def _extend_members(
 
 def _create_copy(backup: RunDirectory, directory: Path) -> None:
     """Create a directory for `stagewise local` that names no node or etcd of the original."""
-    config = backup.read_config()
+    config, authority = backup.read_config(), create_copy_authority(backup)
     create_directory(directory)
     output = RunDirectory(directory)
     addresses = _draw_other_addresses(get_node_addresses(config.cluster).values())
@@ -221,7 +228,10 @@ def _create_copy(backup: RunDirectory, directory: Path) -> None:
     )
     replace_file(output.copy_id_file, secrets.token_hex(8).encode())
     output.store_launch_path()
-    _copy_run_files(backup, output, get_node_addresses(cluster), text.encode())
+    save_credentials(output.get_credentials_directory(OPERATOR_NAME), authority)
+    for name in get_node_addresses(cluster):
+        write_node_credentials(output, authority, name, config)
+    _copy_run_files(backup, output, text.encode())
 
 
 def _draw_other_addresses(addresses: Collection[str]) -> tuple[str, ...]:
@@ -344,12 +354,7 @@ def _copy_ledger(run_directory: RunDirectory, prefix: LedgerPrefix, staging: Pat
             time.sleep(COPY_RETRY_SECONDS)
 
 
-def _copy_run_files(
-    source: RunDirectory, output: RunDirectory, node_names: Iterable[str], run_file_content: bytes
-) -> None:
-    credentials = source.load_any_credentials()
-    for name in (OPERATOR_NAME, *node_names):
-        credentials.issue_credentials(name).save(output.get_credentials_directory(name))
+def _copy_run_files(source: RunDirectory, output: RunDirectory, run_file_content: bytes) -> None:
     if (path := source.path / TRAINED_DATA_FILE_NAME).exists():
         replace_file(output.path / path.name, path.read_bytes())
     metadata_directory = source.path / METADATA_DIRECTORY_NAME

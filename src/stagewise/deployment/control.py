@@ -69,7 +69,13 @@ def call_leader(
     """Send `request` to all coordinators at once, and return the reply of the one that leads."""
     run_directory.refuse_backup()
     cluster = (config or run_directory.read_config()).cluster
-    host = create_host(run_directory.path, run_directory.load_credentials(OPERATOR_NAME))
+    credentials = run_directory.load_any_credentials()
+    if not credentials.name.startswith((OPERATOR_NAME, "coordinator")):
+        raise DeploymentError(
+            f"the credentials of {OPERATOR_NAME} or of a coordinator are required, and "
+            f"{run_directory.path} has those of {credentials.name}."
+        )
+    host = create_host(run_directory.path, credentials)
     names = list(get_coordinator_addresses(cluster))
     if run_directory.is_stopped_local_run():
         raise NoLeaderError(dict.fromkeys(names, f"not running from {run_directory.path}"), True)
@@ -137,7 +143,7 @@ def start_run(run_directory: RunDirectory) -> bool:
             f"{run_directory.path} is a bundle, or its run has already started. Nodes that restart "
             "continue the run by themselves. After the loss of every disk, use `stagewise restore`."
         )
-    request = StartRun(run_directory.load_credentials(OPERATOR_NAME).run_id)
+    request = StartRun(run_directory.load_any_credentials().run_id)
     deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
     while True:
         try:

@@ -28,7 +28,7 @@ from stagewise.deployment.exclusions import (
 )
 from stagewise.deployment.expiry import Expiry, resolve_expiry
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger, read_current_state
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.base import Done
 from stagewise.protocol.invitations import RecordInvitations
@@ -106,14 +106,14 @@ def issue_invitations(
     if len(label) > MAX_LABEL_LENGTH:
         raise DeploymentError(f"the label has over {MAX_LABEL_LENGTH:,} characters.")
     expiry_time = None if expiry is None else resolve_expiry(expiry, unix_time)
-    credentials = run_directory.load_credentials(OPERATOR_NAME)
+    authority = run_directory.load_authority()
     invitation_ids = [secrets.token_hex(12) for _ in range(count)]
     path = run_directory.invitations_directory / f"{invitation_ids[0]}.json"
     write_json(path, _BatchFile(unix_time, label, invitation_ids, expiry_time))
     record_invitations(run_directory)
     trust_time = int(unix_time) if is_trusted else 0
     invitations = (
-        create_invitation(credentials, config.cluster, stage_index, item, trust_time, expiry_time)
+        create_invitation(authority, config.cluster, stage_index, item, trust_time, expiry_time)
         for item in invitation_ids
     )
     return list(map(IssuedInvitation, invitation_ids, map(format_invitation, invitations)))
@@ -214,14 +214,17 @@ def resolve_invitation_ids(
             f"{unknown[:80]!r} is neither an invitation, a file, nor an ID that "
             "`stagewise invitations` lists."
         )
-    run_secret = run_directory.load_credentials(OPERATOR_NAME).run_secret
     for number, text in enumerate(texts, 1):
         try:
-            ticket = open_ticket(run_secret, parse_invitation(text).ticket)
+            ticket = open_ticket(
+                run_directory.load_authority().ticket_keys, parse_invitation(text).ticket
+            )
         except InvitationError as error:
             raise DeploymentError(f"invitation {number}: {error}") from error
         if ticket is None:
-            raise DeploymentError(f"invitation {number} belongs to another run.")
+            raise DeploymentError(
+                f"invitation {number} belongs to another run, or precedes a rotation."
+            )
         invitation_ids.append(ticket.invitation_id)
     return list(dict.fromkeys(invitation_ids))
 

@@ -1,35 +1,51 @@
 """Writes the run file, the credentials and the bundles of a run. Each function is idempotent."""
 
+import shutil
+
 from stagewise.config import RunConfig
 from stagewise.deployment.rendering import render_run_file, update_run_file
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.files import replace_file
 from stagewise.protocol.settings import SettingValues, apply_stored_settings
-from stagewise.transport.identity import Credentials
-from stagewise.transport.peers import get_coordinator_addresses, get_node_addresses
+from stagewise.transport.authority import Authority, save_credentials
+from stagewise.transport.peers import get_node_addresses
 
 
-def provision_run(run_directory: RunDirectory, config: RunConfig) -> Credentials:
-    """Prepare one directory for all trusted nodes. Return the operator's credentials."""
-    operator = _provision_operator(run_directory, config)
+def provision_run(run_directory: RunDirectory, config: RunConfig) -> Authority:
+    """Prepare one directory for all trusted nodes."""
+    authority = _provision_operator(run_directory, config)
     for name in get_node_addresses(config.cluster):
-        operator.issue_credentials(name).save(run_directory.get_credentials_directory(name))
-    return operator
+        write_node_credentials(run_directory, authority, name, config)
+    return authority
 
 
-def provision_bundles(run_directory: RunDirectory, config: RunConfig) -> Credentials:
-    """Prepare one bundle for each trusted node. Return the operator's credentials."""
-    operator = _provision_operator(run_directory, config)
+def provision_bundles(run_directory: RunDirectory, config: RunConfig) -> Authority:
+    """Prepare one bundle for each trusted node."""
+    authority = _provision_operator(run_directory, config)
     run_directory.remove_launch_path()
     for name in get_node_addresses(config.cluster):
         bundle = run_directory.get_bundle(name)
         _write_run_file(bundle, config)
         if copy_id := run_directory.read_copy_id():
             replace_file(bundle.copy_id_file, copy_id.encode())
-        operator.issue_credentials(name).save(bundle.get_credentials_directory(name))
-        if name in get_coordinator_addresses(config.cluster):
-            operator.save(bundle.get_credentials_directory(OPERATOR_NAME))
-    return operator
+        write_bundle_credentials(run_directory, authority, name, config)
+    return authority
+
+
+def write_bundle_credentials(
+    run_directory: RunDirectory, authority: Authority, name: str, config: RunConfig
+) -> None:
+    """Also delete the secret that releases up to 0.5.0 put into a coordinator's bundle."""
+    write_node_credentials(bundle := run_directory.get_bundle(name), authority, name, config)
+    if (directory := bundle.get_credentials_directory(OPERATOR_NAME)).exists():
+        shutil.rmtree(directory)
+
+
+def write_node_credentials(
+    directory: RunDirectory, authority: Authority, name: str, config: RunConfig
+) -> None:
+    credentials = authority.issue_credentials(name, config.model.stage_count)
+    save_credentials(directory.get_credentials_directory(name), credentials)
 
 
 def update_run_files(run_directory: RunDirectory, config: RunConfig) -> None:
@@ -47,14 +63,16 @@ def write_shared_settings(run_directory: RunDirectory, values: SettingValues) ->
         _write_run_file(directory, apply_stored_settings(directory.read_config(), values))
 
 
-def _provision_operator(run_directory: RunDirectory, config: RunConfig) -> Credentials:
-    _write_run_file(run_directory, config)
+def _provision_operator(run_directory: RunDirectory, config: RunConfig) -> Authority:
     if run_directory.list_credential_names() or run_directory.bundles_directory.exists():
-        return run_directory.load_credentials(OPERATOR_NAME)
+        authority = run_directory.load_authority()
+        _write_run_file(run_directory, config)
+        return authority
+    _write_run_file(run_directory, config)
     replace_file(run_directory.new_run_marker, b"")
-    operator = Credentials.generate(OPERATOR_NAME)
-    operator.save(run_directory.get_credentials_directory(OPERATOR_NAME))
-    return operator
+    authority = Authority.create()
+    save_credentials(run_directory.get_credentials_directory(OPERATOR_NAME), authority)
+    return authority
 
 
 def _write_run_file(run_directory: RunDirectory, config: RunConfig) -> None:

@@ -1,7 +1,7 @@
 """The layout of a run directory.
 
     run.toml            the complete run file
-    credentials/NAME/   keys and certificates of `operator`, `coordinator-I` and `verifier-I`
+    credentials/NAME/   the run's secret for `operator`, and only its own key for a trusted node
     nodes/NAME/         the data directory of one node: its ledger or mirror, and its blobs
     bundles/NAME/       `init` only: a run directory for the machine of one trusted node
     new-run             present until the run's ledger is created; never in a bundle
@@ -30,6 +30,7 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_file import read_stored_config
 from stagewise.files import create_directory, replace_file, sync_directory
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
+from stagewise.transport.authority import Authority, read_credentials
 from stagewise.transport.identity import Credentials, CredentialsError
 
 OPERATOR_NAME = "operator"
@@ -118,23 +119,47 @@ class RunDirectory:
         return sorted(names.difference(self.list_credential_names()))
 
     def refuse_backup(self) -> None:
-        """A backup has the run's addresses and secret, so a command on it would act on the run."""
+        """A backup has the run's addresses, so a command on it could act on the run."""
         if self.manifest_file.exists() and not self.bundles_directory.exists():
             raise DeploymentError(
                 f"{self.path} is a backup. To use its step, run `stagewise restore` with it and a "
                 "new directory."
             )
 
-    def load_credentials(self, name: str) -> Credentials:
+    def load_credentials(self, name: str, stage_count: int = 0) -> Credentials:
+        """With a `stage_count`, the result has the detector secrets."""
+        stored = self._read_credentials(name)
+        if isinstance(stored, Authority):
+            return stored.issue_credentials(name, stage_count)
+        return stored
+
+    def load_any_credentials(self, stage_count: int = 0) -> Credentials:
+        """A coordinator's allow every request, like the operator's. A verifier's allow reading.
+
+        The first precede the second, which a bundle of an earlier release keeps after a rotation.
+        """
+        names = self.list_credential_names() or [OPERATOR_NAME]
+        return self.load_credentials(names[0], stage_count)
+
+    def load_authority(self) -> Authority:
+        """Return the run's secret, which only the operator's directory has."""
+        names = self.list_credential_names() or [OPERATOR_NAME]
+        stored = self._read_credentials(OPERATOR_NAME if OPERATOR_NAME in names else names[0])
+        if (
+            isinstance(stored, Credentials)
+            or stored.generation < self.load_any_credentials().generation
+        ):
+            raise DeploymentError(
+                f"{self.path} lacks the run's secret. Use the directory of `stagewise init`, or "
+                "copy credentials/operator/ from it or from a `backup --include-secret`."
+            )
+        return stored
+
+    def _read_credentials(self, name: str) -> Authority | Credentials:
         try:
-            return Credentials.load(self.get_credentials_directory(name))
+            return read_credentials(self.get_credentials_directory(name))
         except CredentialsError as error:
             raise DeploymentError(f"the credentials of {name} are required: {error}") from error
-
-    def load_any_credentials(self) -> Credentials:
-        """Return the operator's credentials or a node's. Verifiers let either read the run."""
-        names = self.list_credential_names() or [OPERATOR_NAME]
-        return self.load_credentials(OPERATOR_NAME if OPERATOR_NAME in names else names[0])
 
     def read_copy_id(self) -> str:
         """Return the `Restore.copy_id` of this directory, which is empty for an original."""

@@ -140,7 +140,7 @@ async def serve_verifier(
             host,
             config,
             name,
-            credentials.run_secret,
+            credentials,
             local_log,
             listen_address=listen_address,
             limits=limits,
@@ -162,8 +162,19 @@ def run_until_signal(node: Coroutine[Any, Any, None]) -> None:
 
 
 def _load_node(run_directory: RunDirectory, name: str) -> tuple[RunConfig, Credentials]:
-    config, credentials = run_directory.read_config(), run_directory.load_credentials(name)
+    config = run_directory.read_config()
     check_relations(config)
+    credentials = run_directory.load_credentials(name, config.model.stage_count)
+    if credentials.name != name:
+        raise DeploymentError(
+            f"{run_directory.get_credentials_directory(name)} has the credentials of "
+            f"{credentials.name}. Copy them from the bundle of {name}."
+        )
+    if name.startswith("verifier") and len(credentials.detector_secrets) < config.model.stage_count:
+        raise DeploymentError(
+            f"the credentials of {name} are for {len(credentials.detector_secrets)} stages. Change "
+            "model.stage_count with `stagewise init`, and copy the bundle again."
+        )
     addresses = get_node_addresses(config.cluster)
     if name not in addresses:
         raise DeploymentError(f"[cluster] in {run_directory.run_file} has no address for {name}.")

@@ -26,6 +26,7 @@ from stagewise.transport.invitation import (
 
 KEY_FILE_NAME = "worker.key"
 VERIFIERS_FILE_NAME = "verifiers.json"
+AUTHORITY_FILE_NAME = "authority.json"
 RECEIPT_FILE_NAME = "receipt"
 INVITATION_FILE_NAME = "invitation"
 LOCK_FILE_NAME = "lock"
@@ -36,6 +37,12 @@ logger = logging.getLogger(__name__)
 class _KnownVerifiers(msgspec.Struct, frozen=True):
     run_id: str
     addresses: dict[str, str]
+    format_version: Literal[1] = 1
+
+
+class _KnownAuthority(msgspec.Struct, frozen=True):
+    invitation_certificate: bytes
+    certificate: bytes
     format_version: Literal[1] = 1
 
 
@@ -104,6 +111,26 @@ def save_known_verifiers(state_directory: Path, run_id: str, addresses: dict[str
             write_json(state_directory / VERIFIERS_FILE_NAME, _KnownVerifiers(run_id, addresses))
     except OSError as error:
         logger.warning("Cannot save the verifiers' addresses: %s", error)
+
+
+def read_authority(state_directory: Path, invitation: Invitation) -> bytes:
+    """Return the latest known successor of the invitation's authority certificate."""
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        content = (state_directory / AUTHORITY_FILE_NAME).read_bytes()
+        known = msgspec.json.decode(content, type=_KnownAuthority)
+        if known.invitation_certificate == invitation.authority_certificate:
+            return known.certificate
+    return invitation.authority_certificate
+
+
+def save_authority(state_directory: Path, invitation: Invitation, certificate: bytes) -> None:
+    """Store `certificate` for the next start. A full disk does not stop the worker."""
+    try:
+        if certificate != read_authority(state_directory, invitation):
+            known = _KnownAuthority(invitation.authority_certificate, certificate)
+            write_json(state_directory / AUTHORITY_FILE_NAME, known)
+    except OSError as error:
+        logger.warning("Cannot save the run's certificate: %s", error)
 
 
 def read_receipt(state_directory: Path) -> bytes:

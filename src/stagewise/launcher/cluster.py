@@ -42,6 +42,7 @@ from stagewise.deployment.launch_settings import (
     write_launch_settings,
 )
 from stagewise.deployment.lineage import read_lineage, store_lineage
+from stagewise.deployment.local_keys import read_worker_keys
 from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_data import prepare_sampler
 from stagewise.deployment.run_directory import RunDirectory
@@ -242,14 +243,16 @@ class LocalCluster:
         plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
         write_launch_settings(run_directory, replace(launch, checkpoint=config.model.checkpoint))
         run_directory.store_launch_path()
-        credentials = provision_run(run_directory, self.config)
+        authority = provision_run(run_directory, self.config)
         store_checkpoint_metadata(run_directory, metadata_location)
         store_lineage(run_directory, lineage)
         publish_text_token_files(run_directory.path, config.data.revision, sampler.text_token_files)
         write_attack_plan(run_directory, plan)
         run_directory.nodes_file.unlink(missing_ok=True)
         run_directory.summary_file.unlink(missing_ok=True)
-        specs = create_node_specs(self.config, credentials, plan.attacks)
+        specs = create_node_specs(
+            self.config, authority, plan.attacks, read_worker_keys(run_directory)
+        )
         if existing:  # A restore revokes the invitation of an evicted worker that it lacks.
             specs = [spec for spec in specs if spec.name not in state.revoked_invitation_ids]
         self.nodes = {

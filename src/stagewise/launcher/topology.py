@@ -6,8 +6,9 @@ import random
 from collections.abc import Mapping
 
 from stagewise.config import LocalConfig, RunConfig
+from stagewise.deployment.local_keys import derive_worker_key
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
-from stagewise.transport.identity import Credentials, derive_secret
+from stagewise.transport.authority import Authority
 from stagewise.transport.invitation import create_invitation
 from stagewise.transport.link import MEGABIT, Link, LinkProfile, draw_worker_link
 
@@ -24,9 +25,12 @@ def get_verifier_count(config: RunConfig) -> int:
 
 
 def create_node_specs(
-    config: RunConfig, credentials: Credentials, attacks: Mapping[str, str]
+    config: RunConfig,
+    authority: Authority,
+    attacks: Mapping[str, str],
+    stored_keys: Mapping[str, bytes] | None = None,
 ) -> list[NodeSpec]:
-    """Return the nodes in start order. `attacks` holds a specification by worker name."""
+    """Return the nodes in start order. `attacks` and `stored_keys` are by worker name."""
     local, stage_count = config.local, config.model.stage_count
     verifier_rate = local.verifier_mbit * MEGABIT * local.rate_scale
     link = LinkProfile(verifier_rate, verifier_rate) if local.emulate_links else None
@@ -39,7 +43,7 @@ def create_node_specs(
         for index in range(local.coordinator_count)
     ]
     workers = [
-        _create_worker_spec(config, credentials, attacks, stage_index, slot)
+        _create_worker_spec(config, authority, attacks, stored_keys or {}, stage_index, slot)
         for slot in range(local.workers_per_stage)
         for stage_index in range(stage_count)
     ]
@@ -48,8 +52,9 @@ def create_node_specs(
 
 def _create_worker_spec(
     config: RunConfig,
-    credentials: Credentials,
+    authority: Authority,
     attacks: Mapping[str, str],
+    stored_keys: Mapping[str, bytes],
     stage_index: int,
     slot: int,
 ) -> NodeSpec:
@@ -60,8 +65,8 @@ def _create_worker_spec(
     worker_count = config.model.stage_count * local.workers_per_stage
     pinned_stage = stage_index if local.pin_workers or name in attacks else None
     worker = WorkerSpec(
-        invitation=create_invitation(credentials, config.cluster, pinned_stage, invitation_id=name),
-        private_key=derive_secret(credentials.run_secret, f"local {name}"),
+        invitation=create_invitation(authority, config.cluster, pinned_stage, invitation_id=name),
+        private_key=stored_keys.get(name) or derive_worker_key(authority, name),
         uses_reference_backend=slot
         < round(local.alternate_kernel_fraction * local.workers_per_stage),
         attack=attacks.get(name),

@@ -115,6 +115,8 @@ class Admission(Message, frozen=True):
     """If set, the worker is evicted and no verifier serves it."""
     kernel_version: int
     """The definition of the arithmetic that the worker must reproduce."""
+    authority_certificate: bytes = b""
+    """Replaces the invitation's, whose key may have been stolen. Empty with a lost eviction."""
 
 
 class Ready(Message, frozen=True):

@@ -1,6 +1,6 @@
 """Receipts let workers prove that the ledger had confirmed records which the disks have lost.
 
-A verifier authenticates its confirmed position with a key from the run's secret. A worker keeps
+A verifier authenticates its confirmed position with a key that all verifiers share. A worker keeps
 the latest receipt, and presents it when it joins. It can withhold one, but cannot forge one, so a
 receipt never blocks a ledger that has every record that a leader confirmed.
 """
@@ -13,7 +13,6 @@ from stagewise.protocol.storage import LedgerPosition
 from stagewise.storage.chain import Chain
 from stagewise.storage.errors import LedgerConflictError
 from stagewise.storage.ledger_state import LedgerState
-from stagewise.transport.identity import derive_secret
 
 TAG_BYTES = 16
 PRESENTATION_LIFETIME_SECONDS = 60.0
@@ -36,15 +35,15 @@ def get_operator_position(state: LedgerState) -> LedgerPosition:
     return get_position(state)
 
 
-def create_receipt(run_secret: bytes, state: LedgerState) -> bytes:
+def create_receipt(key: bytes, state: LedgerState) -> bytes:
     content = msgspec.msgpack.encode(get_position(state))
-    return _compute_tag(run_secret, content) + content
+    return _compute_tag(key, content) + content
 
 
-def open_receipt(run_secret: bytes, receipt: bytes) -> LedgerPosition | None:
+def open_receipt(key: bytes, receipt: bytes) -> LedgerPosition | None:
     """Return the position in `receipt`, or None if no verifier of the run has created it."""
     tag, content = receipt[:TAG_BYTES], receipt[TAG_BYTES:]
-    if not hmac.compare_digest(tag, _compute_tag(run_secret, content)):
+    if not hmac.compare_digest(tag, _compute_tag(key, content)):
         return None
     return msgspec.msgpack.decode(content, type=LedgerPosition)
 
@@ -75,5 +74,5 @@ def is_other_restore(position: LedgerPosition, state: LedgerState) -> bool:
     return state.is_restored and state.history_id not in ordered_ids
 
 
-def _compute_tag(run_secret: bytes, content: bytes) -> bytes:
-    return hmac.digest(derive_secret(run_secret, "ledger receipt"), content, "sha256")[:TAG_BYTES]
+def _compute_tag(key: bytes, content: bytes) -> bytes:
+    return hmac.digest(key, content, "sha256")[:TAG_BYTES]

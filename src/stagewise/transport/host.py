@@ -36,6 +36,9 @@ class Network(Protocol):
     async def connect(self, address: str, peer_name: str) -> Connection:
         """Connect to the trusted node `peer_name`, or raise `ConnectionError` in bounded time."""
 
+    def trust_authority(self, certificate: bytes) -> None:
+        """On a worker, accept only this authority and its successors from now on."""
+
 
 class Disk(Protocol):
     """The files under a node's directory. Names are relative and use `/` as the separator."""

@@ -1,6 +1,6 @@
 """Invitations: all that a volunteer needs to join a run, as one line of text.
 
-The ticket inside is authenticated with the run's secret, so creating an invitation needs no
+The ticket inside is signed with the operator's secret, so creating an invitation needs no
 running node. The ledger records its ID at enrolment, which makes it single-use.
 """
 
@@ -14,7 +14,8 @@ from typing import Annotated
 import msgspec
 
 from stagewise.config import ClusterConfig
-from stagewise.transport.identity import Credentials, derive_secret
+from stagewise.transport.authority import Authority
+from stagewise.transport.identity import TicketKeys, is_signature_valid
 from stagewise.transport.peers import get_verifier_addresses, parse_address
 from stagewise.transport.tls import create_tls_context
 
@@ -22,7 +23,8 @@ INVITATION_PREFIX = "stagewise1-"
 MAX_INVITATION_LENGTH = 65536
 
 _CHECKSUM_BYTES = 4
-_TAG_BYTES = 16
+_SIGNATURE_BYTES = 64
+_HMAC_BYTES = 16
 
 
 class InvitationError(ValueError):
@@ -52,7 +54,7 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
 
 
 def create_invitation(
-    credentials: Credentials,
+    authority: Authority,
     cluster: ClusterConfig,
     stage_index: int | None = None,
     invitation_id: str | None = None,
@@ -64,18 +66,21 @@ def create_invitation(
     ticket = Ticket(invitation_id, stage_index, trust_unix_time, expiry_unix_time)
     body = msgspec.msgpack.encode(ticket)
     return Invitation(
-        run_id=credentials.run_id,
-        authority_certificate=credentials.authority_certificate,
+        run_id=authority.run_id,
+        authority_certificate=authority.certificate,
         entry_points=get_verifier_addresses(cluster),
-        ticket=_compute_tag(credentials.run_secret, body) + body,
+        ticket=authority.sign_ticket(body) + body,
     )
 
 
-def open_ticket(run_secret: bytes, ticket: bytes) -> Ticket | None:
-    """Return the content of `ticket`, or None if this run did not issue it."""
-    tag, body = ticket[:_TAG_BYTES], ticket[_TAG_BYTES:]
-    if not hmac.compare_digest(tag, _compute_tag(run_secret, body)):
-        return None
+def open_ticket(keys: TicketKeys, ticket: bytes) -> Ticket | None:
+    """Return the content of `ticket`, or None if the owner of `keys` did not issue it."""
+    signature, body = ticket[:_SIGNATURE_BYTES], ticket[_SIGNATURE_BYTES:]
+    if not is_signature_valid(keys.public_key, body, signature):
+        tag, body = ticket[:_HMAC_BYTES], ticket[_HMAC_BYTES:]
+        expected = keys.hmac_key and hmac.digest(keys.hmac_key, body, "sha256")[:_HMAC_BYTES]
+        if not (expected and hmac.compare_digest(tag, expected)):
+            return None
     return msgspec.msgpack.decode(body, type=Ticket)
 
 
@@ -108,10 +113,6 @@ def parse_invitation(text: str) -> Invitation:
     except (msgspec.DecodeError, ValueError, ssl.SSLError) as error:
         raise InvitationError(f"the invitation is malformed: {error}") from None
     return invitation
-
-
-def _compute_tag(run_secret: bytes, body: bytes) -> bytes:
-    return hmac.digest(derive_secret(run_secret, "ticket 1"), body, "sha256")[:_TAG_BYTES]
 
 
 def _compute_checksum(body: bytes) -> bytes:

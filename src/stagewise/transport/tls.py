@@ -23,6 +23,7 @@ from typing import cast
 from aiohappyeyeballs import start_connection
 
 from stagewise.file_limit import raise_open_file_limit
+from stagewise.transport.authority import get_authority_name
 from stagewise.transport.connection import Connection
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import ClosedTransport, Link, ShapedStream
@@ -56,6 +57,10 @@ _MAX_WRITES_PER_ITERATION = 16
 logger = logging.getLogger(__name__)
 
 
+class NewerCredentialsError(ConnectionError):
+    """The peer has a later generation of the run's credentials than this trusted node."""
+
+
 def create_tls_context(identity: Credentials | bytes, is_server: bool) -> ssl.SSLContext:
     """Create a context from a node's credentials, or from the authority's certificate alone."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
@@ -68,7 +73,9 @@ def create_tls_context(identity: Credentials | bytes, is_server: bool) -> ssl.SS
     if isinstance(identity, Credentials):
         context.load_verify_locations(cadata=identity.authority_certificate)
         with _create_key_file() as path:
-            path.write_bytes(identity.encode_certificate_and_key())
+            # Only workers know an earlier authority, and they are always clients.
+            chain = identity.cross_certificates if is_server else ()
+            path.write_text("".join((identity.certificate_and_key, *chain)))
             context.load_cert_chain(path)
     else:
         context.load_verify_locations(cadata=identity)
@@ -96,6 +103,7 @@ class _Channel(FrameProtocol):
         release: Callable[["_Channel"], None] | None = None,
     ) -> None:
         self.connection: Connection | None = None
+        self.issuer_name: str | None = None
         self._link = link
         self._accept = accept
         self._release = release
@@ -114,6 +122,7 @@ class _Channel(FrameProtocol):
         session = transport.get_extra_info("ssl_object")
         certificate = session.getpeercert()
         peer_name = certificate["subjectAltName"][0][1] if certificate else None
+        self.issuer_name = certificate["issuer"][0][0][1] if certificate else None
         if self._link is not None:
             self._shaped_stream = ShapedStream(
                 self._link, self._transport, self._deliver_bytes, self._deliver_end
@@ -343,6 +352,11 @@ class TlsNetwork:
         self._link = link
         self._client_context = create_tls_context(identity, is_server=False)
 
+    def trust_authority(self, certificate: bytes) -> None:
+        if certificate != self._identity:
+            self._client_context = create_tls_context(certificate, is_server=False)
+            self._identity = certificate
+
     async def listen(self, address: str, accept: Callable[[Connection], None]) -> TlsListener:
         if not isinstance(self._identity, Credentials):
             raise ValueError("only a node with credentials can listen")
@@ -362,12 +376,23 @@ class TlsNetwork:
             cause = str(error) or type(error).__name__
             if isinstance(error, ssl.SSLCertVerificationError):
                 cause = f"it is another node or belongs to another run ({error.verify_message})"
+                if isinstance(self._identity, Credentials) and self._identity.generation:
+                    cause += ", or it still needs the credentials of its current bundle"
             elif isinstance(error, socket.gaierror):
                 cause = f"its name cannot be resolved ({error.strerror})"
             elif isinstance(error, ConnectionError) and error.errno:
                 cause = os.strerror(error.errno)
             raise ConnectionError(f"cannot connect to {peer_name} at {address}: {cause}") from None
         assert channel.connection is not None
+        identity = self._identity
+        if isinstance(identity, Credentials) and channel.issuer_name != get_authority_name(
+            identity.generation
+        ):
+            channel.connection.close("the credentials are outdated")
+            raise NewerCredentialsError(
+                f"{peer_name} at {address} has newer credentials than {identity.name} has here, "
+                "from `stagewise rotate-credentials` or of a later phase"
+            )
         return channel.connection
 
     async def _start_tls(

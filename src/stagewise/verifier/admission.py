@@ -30,7 +30,7 @@ from stagewise.storage.mirror import LedgerMirror
 from stagewise.storage.receipts import create_receipt, open_receipt
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
-from stagewise.transport.identity import is_signature_valid
+from stagewise.transport.identity import Credentials, is_signature_valid
 from stagewise.transport.invitation import Ticket, open_ticket
 from stagewise.transport.peers import get_verifier_addresses, select_members
 from stagewise.transport.token_bucket import TokenBucket
@@ -50,6 +50,9 @@ MAX_JOIN_BURST_COUNT, MAX_JOINS_PER_SECOND = 40, 4.0
 # A session costs the measurement of the link, a probe, and perhaps a download.
 MAX_SESSION_BURST_COUNT, MAX_SESSIONS_PER_SECOND = 20, 0.5
 REFUSAL_DELAY_SECONDS = 0.5
+INVALID_INVITATION_DETAIL = (
+    "The invitation is not valid for this run. Ask the operator for a new one."
+)
 
 
 class Admissions:
@@ -60,14 +63,14 @@ class Admissions:
         host: Host,
         config: RunConfig,
         name: str,
-        run_secret: bytes,
+        credentials: Credentials,
         mirror: LedgerMirror,
         stages: Mapping[int, HostedStage],
     ) -> None:
         self._host = host
         self._config = config
         self._name = name
-        self._run_secret = run_secret
+        self._credentials = credentials
         self._mirror = mirror
         self._stages = stages
         self._admitted: dict[int, Connection] = {}
@@ -176,7 +179,7 @@ class Admissions:
         """Keep the receipts of the served workers up to date, until cancelled."""
         while True:
             await asyncio.sleep(RECEIPT_INTERVAL_SECONDS)
-            receipt = create_receipt(self._run_secret, self._mirror.state)
+            receipt = create_receipt(self._credentials.receipt_key, self._mirror.state)
             for connection, sent_receipt in list(self._sent_receipts.items()):
                 if connection.is_closed:
                     del self._sent_receipts[connection]
@@ -189,11 +192,12 @@ class Admissions:
         statement = create_join_statement(self._name, nonce)
         if not is_signature_valid(request.public_key, statement, request.signature):
             raise RequestError("invalid_signature", "the signature does not match the public key")
-        if (ticket := open_ticket(self._run_secret, request.ticket)) is None:
-            detail = "The invitation is not valid for this run. Ask the operator for a new one."
-            raise RequestError("invalid_invitation", detail)
-        if (position := open_receipt(self._run_secret, request.receipt)) is not None:
-            self._mirror.add_receipt(position, ticket.invitation_id)
+        ticket = open_ticket(self._credentials.ticket_keys, request.ticket)
+        if ticket is None and not self._credentials.generation:
+            raise RequestError("invalid_invitation", INVALID_INVITATION_DETAIL)
+        if (position := open_receipt(self._credentials.receipt_key, request.receipt)) is not None:
+            owner = ticket or self._mirror.state.workers_by_key.get(request.public_key)
+            self._mirror.add_receipt(position, owner.invitation_id if owner else "")
         async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
             await self._mirror.wait_until_current()
             if position is not None:  # The worker's next receipt replaces this one.
@@ -203,18 +207,25 @@ class Admissions:
             if request.public_key in self._mirror.state.revoked_keys:
                 return None
             now = self._host.get_unix_time()
-            is_expired = is_ticket_expired(ticket, position, self._mirror.state, now)
+            is_expired = ticket is None or is_ticket_expired(
+                ticket, position, self._mirror.state, now
+            )
             return await self._enrol_worker(ticket, request, is_expired)
 
     async def _enrol_worker(
-        self, ticket: Ticket, request: Join, is_expired: bool
+        self, ticket: Ticket | None, request: Join, is_expired: bool
     ) -> WorkerIdentity:
-        """An enrolled key uses up the invitation too, unless that key is evicted."""
+        """An enrolled key uses up the invitation too, unless that key is evicted.
+
+        It needs no `ticket`, because a rotation of the credentials invalidates all of them.
+        """
         _check_ledger_continuity(self._mirror.state, request)
-        if not is_expired:
+        if ticket is not None and not is_expired:
             await self._redeem_ticket(ticket, request)
         if (identity := self._mirror.state.workers_by_key.get(request.public_key)) is not None:
             return identity
+        if ticket is None:
+            raise RequestError("invalid_invitation", INVALID_INVITATION_DETAIL)
         if ticket.invitation_id in self._mirror.state.revoked_invitation_ids:
             detail = "The operator has revoked this invitation. Ask for a new one."
             raise RequestError("invalid_invitation", detail)
@@ -267,6 +278,7 @@ class Admissions:
             compression=config.compression,
             kernel_version=KERNEL_VERSION,
             eviction=eviction.evidence if eviction else None,
+            authority_certificate=self._credentials.authority_certificate,
         )
 
     def _describe_lost_eviction(self) -> Admission:
@@ -318,7 +330,7 @@ class Admissions:
         await _enforce_rate_limit(self._session_buckets[identity.worker_id], "sessions")
         hosted.stage.workers.add_worker(identity.worker_id, connection, declared)
         # After a restart, the run waits for the receipt of each worker that has contributed.
-        receipt = create_receipt(self._run_secret, self._mirror.state)
+        receipt = create_receipt(self._credentials.receipt_key, self._mirror.state)
         self._sent_receipts[connection] = receipt
         connection.notify(LedgerReceipt(receipt))
         return Done()

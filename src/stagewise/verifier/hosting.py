@@ -33,7 +33,6 @@ from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.training.state import StageState
 from stagewise.transport.host import Host
-from stagewise.transport.identity import derive_secret
 from stagewise.transport.inline import select_compute_host
 from stagewise.verifier.attempt.flow import Inbox, Sender
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage, is_same_version
@@ -69,7 +68,7 @@ class HostedStage:
         host: Host,
         config: RunConfig,
         stage_index: int,
-        run_secret: bytes,
+        detector_secret: bytes,
         mirror: LedgerMirror,
         blobs: BlobStore,
         on_strike: Callable[[], None],
@@ -84,7 +83,7 @@ class HostedStage:
         self._layout = create_layout(mirror.state.resolve_config(config).model, stage_index)
         upload_cost = MULTIPLICATIONS_PER_VALUE * self._layout.parameter_count
         self._host = select_compute_host(host, upload_cost)
-        self._secret = derive_secret(run_secret, f"detector {stage_index}")
+        self._secret = detector_secret
         self._mirror = mirror
         self._blobs = blobs
         self._on_strike = on_strike

@@ -17,7 +17,14 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
 from stagewise.protocol.relay import FetchPayload, JoinRelay, PayloadContent, RelayAdmission
-from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS, GetIntactStages, StoreBlobs
+from stagewise.protocol.storage import (
+    BLOB_REQUESTS,
+    MIRROR_REQUESTS,
+    AppendEntries,
+    GetIntactStages,
+    RequestPromise,
+    StoreBlobs,
+)
 from stagewise.protocol.strikes import PendingStrikes, WatchStrikes
 from stagewise.protocol.topology import NodeLocation
 from stagewise.protocol.trusted import (
@@ -47,6 +54,7 @@ from stagewise.storage.mirror import LedgerMirror
 from stagewise.storage.successors import SuccessorGuard
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
+from stagewise.transport.identity import Credentials
 from stagewise.transport.peers import Peers, get_node_addresses, get_verifier_addresses
 from stagewise.verifier.admission import Admissions
 from stagewise.verifier.attempt.flow import Sender
@@ -79,7 +87,7 @@ async def run_verifier(
     host: Host,
     config: RunConfig,
     name: str,
-    run_secret: bytes,
+    credentials: Credentials,
     local_log: LocalLog,
     *,
     listen_address: str | None = None,
@@ -87,7 +95,7 @@ async def run_verifier(
     location: NodeLocation | None = None,
 ) -> None:
     """Run until cancelled. `listen_address` defaults to the address in `config.cluster`."""
-    verifier = Verifier(host, config, name, run_secret, local_log, limits, location)
+    verifier = Verifier(host, config, name, credentials, local_log, limits, location)
     await verifier.run(listen_address or get_node_addresses(config.cluster)[name])
 
 
@@ -99,7 +107,7 @@ class Verifier:
         host: Host,
         config: RunConfig,
         name: str,
-        run_secret: bytes,
+        credentials: Credentials,
         local_log: LocalLog,
         limits: ResourceLimits = NO_LIMITS,
         location: NodeLocation | None = None,
@@ -107,7 +115,7 @@ class Verifier:
         self._host = host
         self._config = config
         self._name = name
-        self._run_secret = run_secret
+        self._credentials = credentials
         self._peers = Peers(host, config.cluster)
         self._mirror = LedgerMirror(host, config, local_log, location)
         self._blobs = BlobStore(host, self._peers, name, config)
@@ -116,7 +124,7 @@ class Verifier:
         )
         self._stages: dict[int, HostedStage] = {}
         self._stage_tasks: dict[int, asyncio.Task[None]] = {}
-        self._admissions = Admissions(host, config, name, run_secret, self._mirror, self._stages)
+        self._admissions = Admissions(host, config, name, credentials, self._mirror, self._stages)
         self._exporter = WeightExporter(
             host, config, self._blobs, self._stages, self._find_rebuild_shortage
         )
@@ -198,6 +206,9 @@ class Verifier:
             self._peers.adopt_connection(message.peer_name, message.channel, connection)
             return Done()
         if isinstance(message, MIRROR_REQUESTS):
+            is_coordinator = str(connection.peer_name).startswith("coordinator-")
+            if isinstance(message, AppendEntries | RequestPromise) and not is_coordinator:
+                raise RequestError("refused", f"{connection.peer_name} cannot write the ledger")
             return self._mirror.handle_request(message)
         if isinstance(message, BLOB_REQUESTS):
             return self._blobs.handle_request(message)
@@ -301,7 +312,7 @@ class Verifier:
             self._host,
             self._config,
             stage_index,
-            self._run_secret,
+            self._credentials.detector_secrets[stage_index],
             self._mirror,
             self._blobs,
             self._has_new_strike.set,

@@ -9,8 +9,10 @@ from pathlib import Path
 
 from stagewise.deployment.volunteer import (
     KEY_FILE_NAME,
+    read_authority,
     read_known_verifiers,
     read_receipt,
+    save_authority,
     save_invitation,
     save_known_verifiers,
     save_receipt,
@@ -84,10 +86,11 @@ async def run_node(options: NodeOptions, progress: WorkerProgress, drain: asynci
     def save_admission(admission: Admission) -> None:
         save_invitation(directory, invitation)
         save_known_verifiers(directory, invitation.run_id, admission.verifiers)
+        save_authority(directory, invitation, admission.authority_certificate)
 
     node = asyncio.create_task(
         run_worker(
-            create_host(directory, invitation.authority_certificate, link),
+            create_host(directory, read_authority(directory, invitation), link),
             invitation,
             WorkerKey.load(directory / KEY_FILE_NAME),
             functools.partial(create_tested_executor, device_name=device_name),

@@ -224,4 +224,5 @@ class Joiner:
             connection.close("the join ended")
             raise
         self._addresses, self._is_enrolled = AddressBook(admission.verifiers), True
+        self._host.network.trust_authority(admission.authority_certificate)
         return connection, admission

@@ -19,7 +19,8 @@ from stagewise.testing.simulator.disk import DiskImage, LogImage
 from stagewise.testing.simulator.loop import Process
 from stagewise.testing.simulator.machine import FakeHost, Machine
 from stagewise.testing.simulator.world import World
-from stagewise.transport.identity import SECRET_BYTES, Credentials
+from stagewise.transport.authority import Authority
+from stagewise.transport.identity import SECRET_BYTES
 from stagewise.transport.invitation import create_invitation
 from stagewise.transport.link import draw_worker_link
 from stagewise.transport.peers import Peers
@@ -45,11 +46,11 @@ class SimulatedCluster:
         """Every identity that was ever started."""
         self._network = ShapedNetwork(self.world)
         self._sampler, self._on_record = sampler, on_record
-        self._credentials = Credentials("operator", self.world.random.randbytes(SECRET_BYTES))
+        self.authority = Authority.create(self.world.random.randbytes(SECRET_BYTES))
         self._coordinator: Coordinator | None = None
         self._coordinator_machine = self._start_node("coordinator-0", self._run_coordinator)
         self.verifiers = [self._start_node(name, self._run_verifier) for name in names]
-        genesis = create_entry(0, 0, "", Genesis(self._credentials.run_id, config.model))
+        genesis = create_entry(0, 0, "", Genesis(self.authority.run_id, config.model))
         on_record(genesis.decode_record())
         pause = create_entry(1, 0, genesis.hash, Pause(is_paused=True))
         image = DiskImage(log=LogImage((genesis.data, pause.data)))
@@ -63,7 +64,7 @@ class SimulatedCluster:
         config, slot = self.config, len(self.list_workers(stage_index))
         name, local = f"worker-{stage_index}-{slot}", config.local
         pinned_stage = stage_index if local.pin_workers else None
-        invitation = create_invitation(self._credentials, config.cluster, pinned_stage, name)
+        invitation = create_invitation(self.authority, config.cluster, pinned_stage, name)
         is_alternate = slot < round(local.alternate_kernel_fraction * local.workers_per_stage)
         worker = SimulatedWorker(self._network, name, stage_index, invitation, is_alternate)
         if config.local.emulate_links:
@@ -113,5 +114,7 @@ class SimulatedCluster:
         await self._coordinator.run(on_record=self._on_record)
 
     async def _run_verifier(self, host: FakeHost) -> None:
-        run_secret = self._credentials.run_secret
-        await run_verifier(host, self.config, host.process.name, run_secret, host.local_log)
+        credentials = self.authority.issue_credentials(
+            host.process.name, self.config.model.stage_count
+        )
+        await run_verifier(host, self.config, host.process.name, credentials, host.local_log)

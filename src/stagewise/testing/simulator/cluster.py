@@ -29,7 +29,8 @@ from stagewise.testing.simulator.loop import Process
 from stagewise.testing.simulator.machine import FakeHost, Machine
 from stagewise.testing.simulator.network import FakeNetwork
 from stagewise.testing.simulator.scenario import Scenario
-from stagewise.transport.identity import SECRET_BYTES, Credentials, WorkerKey
+from stagewise.transport.authority import Authority
+from stagewise.transport.identity import SECRET_BYTES, WorkerKey
 from stagewise.transport.invitation import Invitation, create_invitation
 from stagewise.transport.peers import Peers, get_node_addresses, parse_address
 from stagewise.verifier.node import run_verifier
@@ -54,7 +55,7 @@ class Cluster:
         self.events: list[Event] = []
         self._sampler = sampler
         self._exchange = Exchange({})
-        self._credentials = Credentials("operator", network.world.random.randbytes(SECRET_BYTES))
+        self.authority = Authority.create(network.world.random.randbytes(SECRET_BYTES))
         self._stored_entries: set[bytes] = set()
         self._nodes: dict[str, Coordinator] = {}
         self.coordinators = [
@@ -84,7 +85,7 @@ class Cluster:
         self.operator = Machine(
             network, "operator", True, functools.partial(self._run_operator, scenario)
         )
-        genesis = create_entry(0, 0, "", Genesis(self._credentials.run_id, config.model))
+        genesis = create_entry(0, 0, "", Genesis(self.authority.run_id, config.model))
         self.coordinators[0].disk.restore_image(DiskImage(log=LogImage((genesis.data,))))
 
     def get_statuses(self) -> list[RunStatus]:
@@ -135,12 +136,14 @@ class Cluster:
 
     async def _run_verifier(self, host: FakeHost) -> None:
         self._record_messages(host.process)
-        run_secret = self._credentials.run_secret
+        credentials = self.authority.issue_credentials(
+            host.process.name, self.config.model.stage_count
+        )
         await run_verifier(
             host,
             self.file_configs[host.process.name],
             host.process.name,
-            run_secret,
+            credentials,
             host.local_log,
         )
 
@@ -174,7 +177,7 @@ class Cluster:
             scenario.attacks.get((stage_index, slot)),
         )
         pinned_stage = stage_index if self.config.local.pin_workers or attack else None
-        invitation = create_invitation(self._credentials, self.config.cluster, pinned_stage, name)
+        invitation = create_invitation(self.authority, self.config.cluster, pinned_stage, name)
         key = WorkerKey(self.network.world.random.randbytes(SECRET_BYTES))
         receipts = deque([b""], maxlen=1)
         if attack is not None:

@@ -125,6 +125,7 @@ class _Listener:
     process: Process
     address: str
     accept: Callable[[Connection], None]
+    authorities: tuple[bytes, ...]
 
     def close(self) -> None:
         if self.network.listeners.get(self.process.name) is self:
@@ -175,9 +176,15 @@ class NetworkInterface:
         self._network = network
         self._process = process
         self._certificate_name = process.name if is_trusted else None
+        self.authorities: tuple[bytes, ...] = ()
+        """The certificates of this process's authority and its predecessors. If there are none,
+        the process neither checks its peers nor is checked."""
+
+    def trust_authority(self, certificate: bytes) -> None:
+        self.authorities = (certificate,)
 
     async def listen(self, address: str, accept: Callable[[Connection], None]) -> _Listener:
-        listener = _Listener(self._network, self._process, address, accept)
+        listener = _Listener(self._network, self._process, address, accept, self.authorities)
         if self._process.is_alive:
             self._network.listeners[self._process.name] = listener
         return listener
@@ -188,6 +195,9 @@ class NetworkInterface:
                 listener = await self._run_handshake(peer_name)
         except TimeoutError:
             raise ConnectionError(f"cannot connect to {peer_name}: timed out") from None
+        accepted = listener.authorities[: 1 if self._certificate_name else None]
+        if self.authorities and accepted and self.authorities[0] not in accepted:
+            raise ConnectionError(f"cannot connect to {peer_name}: it has other credentials")
         client = self._network.create_socket(self._process, peer_name)
         server = self._network.create_socket(listener.process, self._certificate_name)
         client.peer, server.peer = server, client
