@@ -145,6 +145,8 @@ class DataConfig(Section, frozen=True, kw_only=True):
     depend on others. It is off because pretraining rarely needs it. See journal/chat-data.md."""
     revision: NonNegativeInt = 0
     """Increase it to change the data of a run that has started. Any other change is refused."""
+    reader_version: Literal[1, 2] = 2
+    """1 reads the files as releases before 0.5.0 did, so that their runs keep their samples."""
     split_length: NonNegativeInt = 0
     """The minimum length of the segments into which long documents are cut, or 0 for one sample.
     `init --from-run` sets it to keep the held-out part under another `model.sequence_length`."""

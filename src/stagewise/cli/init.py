@@ -18,7 +18,7 @@ from stagewise.cli.options import (
     outdated_option,
     override_option,
 )
-from stagewise.config import RunConfig
+from stagewise.config import DataConfig, RunConfig
 from stagewise.deployment.arguments import (
     has_argument_history,
     resolve_arguments,
@@ -37,7 +37,7 @@ from stagewise.deployment.lineage import INITIAL_WEIGHTS_NAME, Lineage, read_lin
 from stagewise.deployment.provisioning import provision_bundles
 from stagewise.deployment.quorum_read import open_ledger, read_current_state
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.run_file import list_explicit_keys, load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
 from stagewise.detection.auditor_count import describe_collusion_risk
@@ -149,6 +149,8 @@ def command(
     config = resolved.config
     if base and from_run and config.model.checkpoint != base.model.checkpoint:
         raise click.UsageError("--from-run sets model.checkpoint.")
+    if base and from_run and "data.reader_version" not in list_explicit_keys(run_file, overrides):
+        config = _select_reader(base, config)
     if added_verifiers:
         names = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
         added = _complete_addresses(names, FIRST_PORTS["verifiers"])
@@ -292,6 +294,13 @@ def _export_initial_weights(
     )
     lineage = extend_lineage(source, state, model.step)
     return load_config(overrides=[*overrides, *kept], base=config), overrides, lineage
+
+
+def _select_reader(source: RunConfig, config: RunConfig) -> RunConfig:
+    """Only a source on which the weights have trained needs the reader of an earlier release."""
+    if {item.path for item in source.data.sources} & {item.path for item in config.data.sources}:
+        return config
+    return replace(config, data=replace(config.data, reader_version=DataConfig().reader_version))
 
 
 def _print_requirements(config: RunConfig) -> None:

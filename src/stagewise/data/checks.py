@@ -10,12 +10,18 @@ from stagewise.data.directory_contents import (
     check_omitted_documents,
     check_repeated_files,
 )
-from stagewise.data.documents import ReadOptions, find_document_files
+from stagewise.data.documents import find_document_files
 from stagewise.data.errors import DataError
 from stagewise.data.fingerprint import hash_added_token
 from stagewise.data.preparation import TokenFileMetadata, read_metadata
 from stagewise.data.sampler import Sampler
-from stagewise.data.sources import Shard, Source, check_token_range, find_token_files
+from stagewise.data.sources import (
+    Shard,
+    Source,
+    check_token_range,
+    find_token_files,
+    get_read_options,
+)
 from stagewise.data.tokenizer import (
     BYTES_NAME,
     ByteTokenizer,
@@ -41,8 +47,8 @@ def check_data(
     restarting coordinator needs only the checks of `Sampler`.
     """
     for path in (source.path for source in config.data.sources):
-        token_files = find_token_files(path)
-        files = token_files or find_document_files(path, ReadOptions())[0]
+        token_files = find_token_files(path, config.data.reader_version)
+        files = token_files or find_document_files(path, get_read_options(config))[0]
         check_evaluation_data(path, files)
         if token_files:
             check_omitted_documents(path, token_files)
@@ -72,7 +78,7 @@ def find_run_tokenizer(config: RunConfig, text_paths: Container[str] = ()) -> To
         file
         for source in config.data.sources
         if source.path not in text_paths
-        for file in find_token_files(source.path)
+        for file in find_token_files(source.path, config.data.reader_version)
     ]
     for metadata in filter(None, map(read_metadata, token_files)):
         return load_tokenizer(metadata.tokenizer, end_token=metadata.end_token_id)
@@ -89,7 +95,9 @@ def match_data_tokenizer(
     metadata: list[TokenFileMetadata] = []
     for source in config.data.sources:
         with contextlib.suppress(DataError):
-            metadata += filter(None, map(read_metadata, find_token_files(source.path)))
+            metadata += filter(
+                None, map(read_metadata, find_token_files(source.path, config.data.reader_version))
+            )
     fingerprints = {item.tokenizer_fingerprint for item in metadata}
     end_token_ids = tuple(dict.fromkeys(item.end_token_id for item in metadata))
     if recorded and recorded.known_tokenizer_fingerprint:

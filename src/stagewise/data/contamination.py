@@ -11,7 +11,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from stagewise.data.released_passages import count_shared_passages
 from stagewise.data.segments import KEY_COUNT, compute_key_limit
+from stagewise.data.sources import Source
 from stagewise.protocol.data_records import MixtureSummary, SourceSummary
 
 MAX_SHARED_FRACTION = 0.1
@@ -37,13 +39,17 @@ class CleanKeys:
         return segments[np.isin(segments["key"], np.fromiter(self.listed_keys, np.uint64))]
 
 
-def find_clean_keys(current: MixtureSummary, trained: Iterable[MixtureSummary]) -> list[CleanKeys]:
-    """Returns an item for each source of `current`, which is itself taken as trained."""
-    results = [CleanKeys() for _ in current]
-    for mixture in dict.fromkeys((*trained, current)):
-        comparison = _MixtureComparison(mixture)
-        for source, clean in zip(current, results, strict=True):
-            comparison.restrict_keys(source, clean)
+def find_clean_keys(
+    current: MixtureSummary, trained: Iterable[MixtureSummary], sources: Sequence[Source]
+) -> list[CleanKeys]:
+    """Returns an item for each of `sources`. Their summary, `current`, is taken as trained."""
+    comparisons = list(map(_MixtureComparison, dict.fromkeys((*trained, current))))
+    results = []
+    for summary, source in zip(current, sources, strict=True):
+        results.append(clean := CleanKeys())
+        checked = (index for index, item in enumerate(comparisons) if item.has_checked(summary))
+        for comparison in comparisons[next(checked, 0) :]:
+            comparison.restrict_keys(summary, source, clean)
     return results
 
 
@@ -90,8 +96,14 @@ class _MixtureComparison:
             [item for item in mixture if not item.split.is_by_content]
         )
         self._held_out_keys = frozenset(key for item in mixture for key in item.held_out_keys)
+        self._released_sample = mixture[0].released_sample
 
-    def restrict_keys(self, source: SourceSummary, clean: CleanKeys) -> None:
+    def has_checked(self, source: SourceSummary) -> bool:
+        """Returns whether the mixtures before this one need no comparison with `source`."""
+        earlier = source.find_same_tokens(self._sources)
+        return bool(earlier and earlier.is_checked and earlier.split.includes(source.split))
+
+    def restrict_keys(self, source: SourceSummary, tokens: Source, clean: CleanKeys) -> None:
         earlier = source.find_same_tokens(self._sources)
         is_member = bool(earlier and earlier.split.includes(source.split))
         for index, is_by_content in ((self._by_content, True), (self._by_position, False)):
@@ -99,6 +111,11 @@ class _MixtureComparison:
                 continue
             has_overlap = index.has_overlap(source)
             incomparable = index.list_incomparable_sources(source)
+            if self._released_sample and not all(item.content_hash for item in incomparable):
+                shared_count, count = count_shared_passages(tokens, self._released_sample)
+                if count >= MIN_COMPARED_PASSAGE_COUNT:
+                    has_overlap |= shared_count >= MAX_SHARED_FRACTION * count
+                    incomparable = [item for item in incomparable if item.content_hash]
             if has_overlap and not (is_by_content and source.split.is_by_content):
                 clean.exclusion_cause = "its text has been trained on under another split"
             elif any(not item.content_hash for item in incomparable):

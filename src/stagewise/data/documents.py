@@ -61,17 +61,21 @@ class ReadOptions:
     """`text`, `jsonl`, `parquet` or `chat`. Default: by suffix, and `text` for an unknown one."""
     field: str = "text"
     encoding: str = "utf-8-sig"
+    reader_version: int = 2
+    """See `data.reader_version`. With 1, rows keep byte-order marks and carriage returns."""
+
+    def get_format(self, path: Path) -> str | None:
+        """Returns the format that the suffix of `path` names."""
+        return FORMATS_BY_SUFFIX.get(get_format_suffix(path, self.reader_version))
 
 
 def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], list[Path]]:
     """Returns the files to read, and the files of a directory that are skipped for their suffix."""
-    files = expand_path(path)
+    files = expand_path(path, options.reader_version)
     if options.format_name not in (None, "chat") or not Path(os.path.expanduser(path)).is_dir():
         return files, []
     omitted = (None, "text") if options.format_name == "chat" else (None,)
-    selected = [
-        item for item in files if FORMATS_BY_SUFFIX.get(get_format_suffix(item)) not in omitted
-    ]
+    selected = [item for item in files if options.get_format(item) not in omitted]
     if not selected and options.format_name == "chat":
         raise DataError(f"{path} has no JSON Lines or Parquet files")
     if not selected:
@@ -82,21 +86,25 @@ def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], li
     return selected, sorted(set(files) - set(selected))
 
 
-def is_document_file(path: Path) -> bool:
-    return get_format_suffix(path) in FORMATS_BY_SUFFIX
+def is_document_file(path: Path, reader_version: int = 2) -> bool:
+    return get_format_suffix(path, reader_version) in FORMATS_BY_SUFFIX
 
 
 def read_fragments(
     path: Path, options: ReadOptions, find_boundary: BoundaryFinder
 ) -> Iterator[Fragment]:
     """Yields the documents of one file in order. Empty and null documents are omitted."""
-    suffix = get_format_suffix(path)
-    if (options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")) != "text":
+    format_name, is_current = (
+        options.format_name or options.get_format(path),
+        options.reader_version > 1,
+    )
+    if format_name not in (None, "text"):
         for _, text in read_records(path, options, functools.partial(_get_text, options.field)):
-            yield from _split_document([normalize_document(text)], find_boundary, path)
+            document = normalize_document(text) if is_current else text
+            yield from _split_document([document], find_boundary, path)
         return
     with _explain_read_errors(path, options, "text"):
-        if options.format_name is None and suffix not in FORMATS_BY_SUFFIX:
+        if format_name is None and is_current:
             _check_plain_text(path, options)
         yield from _split_document(_read_text_blocks(path, options), find_boundary, path)
 
@@ -113,7 +121,7 @@ def read_records(
     """
     format_name = options.format_name
     if format_name in (None, "chat"):
-        format_name = FORMATS_BY_SUFFIX.get(get_format_suffix(path))
+        format_name = options.get_format(path)
     is_parquet = format_name == "parquet"
     unit, items = (
         ("row", _read_parquet(path, options, optional_fields))
@@ -131,7 +139,7 @@ def read_records(
 
 @contextlib.contextmanager
 def _explain_read_errors(path: Path, options: ReadOptions, format_name: str) -> Iterator[None]:
-    suffix = get_format_suffix(path)
+    suffix = get_format_suffix(path, options.reader_version)
     if options.format_name in (None, "chat") and suffix in UNSUPPORTED_SUFFIXES:
         raise DataError(
             f"{path}: {suffix} files are not a supported corpus format. Convert the file to text, "
@@ -191,7 +199,7 @@ def _split_document(
 
 def _open_text(path: Path, options: ReadOptions) -> IO[str]:
     suffix, encoding = path.suffix.lower(), options.encoding
-    if suffix in COMPRESSION_SUFFIXES and path.stat().st_size == 0:
+    if options.reader_version > 1 and suffix in COMPRESSION_SUFFIXES and path.stat().st_size == 0:
         raise EOFError("a compressed file cannot have 0 bytes")
     if suffix in (".zst", ".zstd"):
         stream = _import_pyarrow(path).input_stream(str(path), compression="zstd")
@@ -207,7 +215,7 @@ def _open_text(path: Path, options: ReadOptions) -> IO[str]:
 def _read_text_blocks(path: Path, options: ReadOptions) -> Iterator[str]:
     with _open_text(path, options) as file:
         # Only some encodings remove the byte-order mark.
-        start = file.read(1).removeprefix("\ufeff")
+        start = file.read(1).removeprefix("\ufeff") if options.reader_version > 1 else ""
         while block := start + file.read(16 * FRAGMENT_LENGTH):
             start = ""
             if "\0" in block:

@@ -12,6 +12,7 @@ from stagewise.protocol.data_records import (
     DataPeriod,
     DataVersion,
     MixtureSummary,
+    ReleasedSample,
     SourceSummary,
     Split,
     SplitRule,
@@ -79,6 +80,19 @@ def rewind_periods(
     ]
 
 
+def summarize_released_data(
+    version: DataVersion, sequence_length: int, split_length: int
+) -> MixtureSummary:
+    """Returns the mixture of an item in the `trained-data.json` of release 0.5.0."""
+    length = split_length or sequence_length + 1
+    return tuple(
+        replace(
+            item, split=replace(item.split, length=item.split.length or length), is_checked=False
+        )
+        for item in _migrate_summaries(version, version, version, sequence_length)
+    )
+
+
 def _inherit_splits(version: DataVersion, trained: Sequence[MixtureSummary]) -> MixtureSummary:
     """A trained source holds out no more than before, and keeps a positional rule."""
     earlier_sources = {
@@ -116,7 +130,12 @@ def _migrate_summaries(
         split = Split(tail_rule, version.validation_fraction, sequence_length + 1)
         if source_id in text_ids:  # Only the run file has `data.split_length`.
             split = replace(split, rule="text_windows", length=source.split.length)
-        summaries.append(replace(source, split=split, held_out_keys=()))
+        summaries.append(
+            replace(source, split=split, held_out_keys=(), is_checked=bool(recorded.sources))
+        )
+    if recorded.trained_passages and not version.summaries:
+        sample = ReleasedSample(sequence_length, recorded.trained_passages)
+        summaries[0] = replace(summaries[0], released_sample=sample)
     return tuple(summaries)
 
 
@@ -128,6 +147,11 @@ def _complete_summaries(period: DataPeriod, known: dict[str, SourceSummary]) -> 
             split = source.split
             if split.rule == complete.split.rule:
                 split = replace(split, length=complete.split.length)
-            source = replace(complete, split=split, held_out_keys=())
+            source = replace(
+                source,
+                split=split,
+                content_hash=complete.content_hash,
+                passage_hashes=complete.passage_hashes,
+            )
         summaries.append(source)
     return replace(period, summaries=tuple(summaries))

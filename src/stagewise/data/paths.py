@@ -19,17 +19,23 @@ TOKEN_SUFFIXES = (".bin", ".npy")
 COMPRESSION_SUFFIXES = (".gz", ".bz2", ".xz", ".zst", ".zstd")
 SHARD_NUMBER_PATTERN = re.compile(r"[-._]\d+(-of-\d+)?$")
 """As in `a.jsonl.00` and `a.jsonl-00000-of-00002`."""
+VERSION_1_DOCUMENT = re.compile(r"(\.(txt|jsonl|ndjson|json|parquet))(\.(gz|bz2|xz|zst))?$")
+"""The formats that `data.reader_version = 1` recognizes."""
 
 
-def expand_path(path: str) -> list[Path]:
+def expand_path(path: str, reader_version: int = 2) -> list[Path]:
     """Returns a file, the matches of a glob pattern, or the non-hidden files below a directory."""
     location = Path(os.path.expanduser(path))
     matches = [location] if location.is_file() else match_pattern(location)
-    for file in matches:
-        if not file.exists() and (not location.is_dir() or _has_known_suffix(file)):
-            raise DataError(f"{file} is a broken symbolic link. Repair it, or remove it.")
-        check_directory_access(file)
-    files = list(dict.fromkeys(map(select_link_name, filter(Path.is_file, matches))))
+    if reader_version == 1 and not location.exists():  # Every part of the path is a pattern.
+        matches = [Path(name) for name in sorted(glob.glob(str(location), recursive=True))]
+    files = list(filter(Path.is_file, matches))
+    if reader_version > 1:
+        for file in matches:
+            if not file.exists() and (not location.is_dir() or _has_known_suffix(file)):
+                raise DataError(f"{file} is a broken symbolic link. Repair it, or remove it.")
+            check_directory_access(file)
+        files = list(dict.fromkeys(map(select_link_name, files)))
     if not files:
         raise DataError(f"{path} does not exist or matches no files")
     return files
@@ -48,7 +54,9 @@ def check_directory_access(path: Path) -> None:
         raise DataError(f"{path} is a directory that this user cannot read.")
 
 
-def get_format_suffix(path: Path) -> str:
+def get_format_suffix(path: Path, reader_version: int = 2) -> str:
+    if reader_version == 1:
+        return match[1] if (match := VERSION_1_DOCUMENT.search(path.name.lower())) else ""
     is_compressed = path.suffix.lower() in COMPRESSION_SUFFIXES
     name = SHARD_NUMBER_PATTERN.sub("", path.stem if is_compressed else path.name)
     return Path(name).suffix.lower()

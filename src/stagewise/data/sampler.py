@@ -58,7 +58,7 @@ class Sampler:
         self._history, current = MixtureHistory(periods), periods[-1].summaries
         trained = list_trained_mixtures(periods, periods[-1].first_step)
         held_out, causes = {}, {}
-        for index, clean in enumerate(find_clean_keys(current, trained)):
+        for index, clean in enumerate(find_clean_keys(current, trained, self.sources)):
             try:
                 windows = self._splitters[index].get_held_out_windows(current[index].split, clean)
                 held_out[index] = windows

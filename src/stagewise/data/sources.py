@@ -24,7 +24,7 @@ from stagewise.data.documents import (
     is_document_file,
 )
 from stagewise.data.errors import DataError
-from stagewise.data.paths import expand_path
+from stagewise.data.paths import expand_path, select_link_name
 from stagewise.data.preparation import TokenFileMetadata, prepare_token_file, read_metadata
 from stagewise.data.token_files import MegatronIndex, open_index, open_token_file
 from stagewise.data.tokenizer import (
@@ -148,17 +148,17 @@ def open_sources(config: RunConfig, text_token_files: TextTokenFiles) -> list[So
     Text that `text_token_files` lacks is tokenized into a temporary file.
     """
     get_tokenizer = functools.cache(lambda: load_text_tokenizer(config))
-    sources = []
+    sources, options = [], get_read_options(config)
     for source in config.data.sources:
         path, token_files = source.path, []
         raise_open_file_limit()  # Each memory map holds a file descriptor.
         if path in text_token_files:
             shards = [replace(_open_token_shard(text_token_files[path]), name=path)]
-        elif token_files := find_token_files(path):
+        elif token_files := find_token_files(path, options.reader_version):
             shards = list(map(_open_token_shard, token_files))
         else:
-            files = find_document_files(path, ReadOptions())[0]
-            shards = [_tokenize_files(path, files, get_tokenizer())]
+            files = find_document_files(path, options)[0]
+            shards = [_tokenize_files(path, files, options, get_tokenizer())]
         sources.append(Source(path, source.weight, shards, is_text=not token_files))
     if not sources:
         shards = [_load_default_corpus(config.model.checkpoint)]
@@ -172,6 +172,10 @@ def open_sources(config: RunConfig, text_token_files: TextTokenFiles) -> list[So
                     "text, or token files with an .idx as `stagewise prepare-data` writes them."
                 )
     return sources
+
+
+def get_read_options(config: RunConfig) -> ReadOptions:
+    return ReadOptions(reader_version=config.data.reader_version)
 
 
 def load_text_tokenizer(config: RunConfig) -> Tokenizer:
@@ -194,16 +198,18 @@ def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int)
             )
 
 
-def find_token_files(path: str) -> list[Path]:
+def find_token_files(path: str, reader_version: int = 2) -> list[Path]:
     """Returns the token files that a source's path names. A text corpus has none."""
     prefix = path.removesuffix(".idx")
-    is_prefix = prefix != path or not os.path.exists(os.path.expanduser(path))
+    is_prefix = (
+        reader_version == 1 or prefix != path or not os.path.exists(os.path.expanduser(path))
+    )
     if is_prefix and Path(os.path.expanduser(f"{prefix}.bin")).is_file():
-        return expand_path(f"{prefix}.bin")
-    return _select_token_files(path, expand_path(path))
+        return expand_path(f"{prefix}.bin", reader_version)
+    return _select_token_files(path, expand_path(path, reader_version), reader_version)
 
 
-def _select_token_files(path: str, files: list[Path]) -> list[Path]:
+def _select_token_files(path: str, files: list[Path], reader_version: int) -> list[Path]:
     """Arrays often accompany a corpus of another format, so they must be its only format."""
     bin_files = [file for file in files if file.suffix.lower() == ".bin"]
     array_files = [
@@ -211,7 +217,7 @@ def _select_token_files(path: str, files: list[Path]) -> list[Path]:
         for file in files
         if file.suffix.lower() == ".npy" and not file.stem.endswith(MEGATRON_CACHE_SUFFIXES)
     ]
-    other_files = bin_files or list(filter(is_document_file, files))
+    other_files = bin_files or [file for file in files if is_document_file(file, reader_version)]
     if array_files and other_files:
         raise DataError(
             f"{path} contains both {array_files[0].name} and {other_files[0].name}. Select one "
@@ -233,16 +239,19 @@ def _check_shard(shard: Shard, vocabulary_size: int) -> None:
 
 
 def _open_token_shard(path: Path) -> Shard:
-    tokens, index = open_token_file(path), open_index(path)
+    target = select_link_name(path)  # `expand_path` keeps the links with `reader_version = 1`.
+    tokens, index = open_token_file(target), open_index(target)
     file = MappedFile(path, tokens)
     content_hash = file.content_hash + (index.compute_hash() if index else "")
     return Shard(str(path), tokens, read_metadata(path), content_hash, file, index)
 
 
-def _tokenize_files(name: str, files: list[Path], tokenizer: Tokenizer) -> Shard:
+def _tokenize_files(
+    name: str, files: list[Path], options: ReadOptions, tokenizer: Tokenizer
+) -> Shard:
     """The maps keep the deleted files readable."""
     with tempfile.TemporaryDirectory() as directory:
-        prepare_token_file(files, ReadOptions(), tokenizer, path := Path(directory, "text.bin"))
+        prepare_token_file(files, options, tokenizer, path := Path(directory, "text.bin"))
         return replace(_open_token_shard(path).map_index(), name=name, file=None)
 
 
@@ -264,7 +273,7 @@ def _load_default_corpus(checkpoint: str | None) -> Shard:
     name = f"the default corpus ({root})"
     tokenizer = load_checkpoint_tokenizer(checkpoint)
     if tokenizer is not None and tokenizer.fingerprint != BYTES_NAME:
-        return _tokenize_files(name, files, tokenizer)
+        return _tokenize_files(name, files, ReadOptions(), tokenizer)
     tokens = np.frombuffer(b"".join(file.read_bytes() for file in files), np.uint8)
     content_hash = blake3(tokens.data).hexdigest()
     metadata = TokenFileMetadata(

@@ -20,7 +20,12 @@ from stagewise.data.content_hash import hash_file
 from stagewise.data.documents import ReadOptions, find_document_files
 from stagewise.data.errors import DataError
 from stagewise.data.preparation import TOKEN_FILE_SUFFIXES, prepare_token_file, read_metadata
-from stagewise.data.sources import TextTokenFiles, find_token_files, load_text_tokenizer
+from stagewise.data.sources import (
+    TextTokenFiles,
+    find_token_files,
+    get_read_options,
+    load_text_tokenizer,
+)
 from stagewise.data.token_files import open_token_file
 from stagewise.data.tokenizer import Tokenizer, hash_encoding
 from stagewise.files import (
@@ -72,19 +77,20 @@ def read_text_token_files(run_path: Path, config: RunConfig) -> TextTokenFiles:
 def write_text_token_files(run_path: Path, config: RunConfig, is_started: bool) -> TextTokenFiles:
     """Tokenizes the text that has no token file yet. A started revision keeps its files."""
     directory = run_path / DIRECTORY_NAME
+    options = get_read_options(config)
     get_tokenizer = functools.cache(lambda: load_text_tokenizer(config))
     token_files = dict(read_text_token_files(run_path, config)) if is_started else {}
     for path in dict.fromkeys(source.path for source in config.data.sources):
         if path in token_files:
             with contextlib.suppress(DataError):  # The text may have been deleted.
-                files = find_document_files(path, ReadOptions())[0]
-                if _compute_file_name(files, get_tokenizer()) != token_files[path].name:
+                files = find_document_files(path, options)[0]
+                if _compute_file_name(files, options, get_tokenizer()) != token_files[path].name:
                     logger.warning(CHANGED_TEXT_WARNING, path, config.data.revision + 1)
-        elif not find_token_files(path):
-            files = find_document_files(path, ReadOptions())[0]
-            token_files[path] = directory / _compute_file_name(files, get_tokenizer())
+        elif not find_token_files(path, options.reader_version):
+            files = find_document_files(path, options)[0]
+            token_files[path] = directory / _compute_file_name(files, options, get_tokenizer())
             if not _is_intact(token_files[path]):
-                _tokenize_source(path, files, get_tokenizer(), token_files[path])
+                _tokenize_source(path, files, options, get_tokenizer(), token_files[path])
     return token_files
 
 
@@ -101,20 +107,23 @@ def publish_text_token_files(run_path: Path, revision: int, token_files: TextTok
     write_json(directory / MANIFEST_FILE_NAME, _Manifest(revision, names))
 
 
-def _compute_file_name(files: list[Path], tokenizer: Tokenizer) -> str:
+def _compute_file_name(files: list[Path], options: ReadOptions, tokenizer: Tokenizer) -> str:
     description = (
         [(os.fsencode(file.name), hash_file(file)) for file in files],
         (tokenizer.fingerprint, tokenizer.end_token_id, sorted(tokenizer.added_tokens.items())),
         hash_encoding(tokenizer),
+        options.reader_version,
     )
     return blake3(msgspec.msgpack.encode(description)).hexdigest(NAME_BYTES) + ".bin"
 
 
-def _tokenize_source(path: str, files: list[Path], tokenizer: Tokenizer, token_file: Path) -> None:
+def _tokenize_source(
+    path: str, files: list[Path], options: ReadOptions, tokenizer: Tokenizer, token_file: Path
+) -> None:
     if sum(file.stat().st_size for file in files) >= MIN_LOGGED_BYTES:
         logger.warning("Tokenizing %s into %s.", path, token_file.parent)
     try:
-        prepare_token_file(files, ReadOptions(), tokenizer, token_file)
+        prepare_token_file(files, options, tokenizer, token_file)
     except DataError as error:
         raise DataError(f"the source {os.path.basename(path)} is unusable: {error}") from error
 

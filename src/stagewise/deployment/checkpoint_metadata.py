@@ -67,8 +67,8 @@ def find_checkpoint_metadata(run_directory: RunDirectory, config: RunConfig) -> 
         read_checkpoint_metadata(location)
     except CheckpointError:
         # A run of release 0.4.0 has no copy. Only text needs the tokenizer.
-        sources = config.data.sources
-        if not (sources and all(find_token_files(source.path) for source in sources)):
+        sources, version = config.data.sources, config.data.reader_version
+        if not (sources and all(find_token_files(source.path, version) for source in sources)):
             raise
         return None
     return location

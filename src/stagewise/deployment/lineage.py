@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
-from stagewise.data.history import UNKNOWN_MIXTURE
+from stagewise.data.history import UNKNOWN_MIXTURE, summarize_released_data
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
@@ -26,14 +26,23 @@ class Lineage(msgspec.Struct, frozen=True):
     format_version: Literal[2] = 2
 
     def add_run(self, mixtures: list[MixtureSummary], version: DataVersion | None) -> "Lineage":
-        versions = (replace(version, summaries=(), inherited_mixtures=()),) if version else ()
+        versions = (
+            (replace(version, summaries=(), inherited_mixtures=(), trained_passages=()),)
+            if version
+            else ()
+        )
         return Lineage(tuple(dict.fromkeys((*self.mixtures, *mixtures))), self.versions + versions)
 
 
 class _FormatOneItem(msgspec.Struct, frozen=True):
-    """Release 0.5.0 wrote a list of these, which could omit or misidentify trained data."""
+    """Release 0.5.0 wrote a list of these."""
 
     version: DataVersion
+    sequence_length: int
+    split_length: int = 0
+
+    def create_summary(self) -> MixtureSummary:
+        return summarize_released_data(self.version, self.sequence_length, self.split_length)
 
 
 def read_lineage(run_directory: RunDirectory, config: RunConfig) -> Lineage:
@@ -50,8 +59,9 @@ def read_lineage(run_directory: RunDirectory, config: RunConfig) -> Lineage:
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise DeploymentError(f"{path} is damaged ({error}). Copy it from a bundle.") from None
     if isinstance(stored, list):  # Without a checkpoint, the list repeats the run's own ledger.
-        mixtures = (UNKNOWN_MIXTURE,) if config.model.checkpoint else ()
-        return Lineage(mixtures, tuple(item.version for item in stored))
+        mixtures = tuple(item.create_summary() for item in stored) or (UNKNOWN_MIXTURE,)
+        versions = tuple(replace(item.version, trained_passages=()) for item in stored)
+        return Lineage(mixtures if config.model.checkpoint else (), versions)
     return stored
 
 

@@ -117,7 +117,7 @@ def read_stored_config(path: Path, bundle_file: Path | None = None) -> RunConfig
 
     `bundle_file` has the values that `init` derived, in case `path` omits them.
     """
-    defaults = migrate_settings({})
+    defaults = migrate_settings({}) | {"data.reader_version": 1}
     if bundle_file is not None and bundle_file.is_file():
         derived = flatten_config(read_stored_config(bundle_file))
         prefixes = (*defaults, *DERIVED_KEY_PREFIXES)

@@ -33,6 +33,13 @@ class Split(msgspec.Struct, frozen=True):
         return self.is_by_content and other.is_by_content and self.length == other.length
 
 
+class ReleasedSample(msgspec.Struct, frozen=True):
+    """All that release 0.5.0 recorded about the text of a mixture. See `data.released_passages`."""
+
+    sequence_length: int
+    passage_hashes: tuple[int, ...]
+
+
 class SourceSummary(msgspec.Struct, frozen=True):
     """Describes a source well enough for a comparison after its files have been deleted."""
 
@@ -43,6 +50,10 @@ class SourceSummary(msgspec.Struct, frozen=True):
     passage_hashes: tuple[int, ...] = ()
     held_out_keys: tuple[int, ...] = ()
     """Both are the lowest ones, in order. See `data.segments`."""
+    is_checked: bool = False
+    """Release 0.5.0 accepted its held-out part, after a comparison with all earlier data."""
+    released_sample: ReleasedSample | None = None
+    """Only on the first source of a mixture, and only if a source lacks `content_hash`."""
 
     @property
     def identity(self) -> str:
@@ -85,7 +96,9 @@ class DataVersion(msgspec.Struct, frozen=True):
     """The values of `fingerprint + content_hash` that earlier releases give the same data."""
     content_hash: str = ""
     text_sources: tuple[str, ...] = ()
-    """Only release 0.5.0 wrote these two: a hash of its token files, and the IDs of its text."""
+    trained_passages: tuple[int, ...] = ()
+    """Only release 0.5.0 wrote these three: a hash of its token files, the IDs of its text, and
+    `ReleasedSample.passage_hashes`."""
 
     @property
     def known_tokenizer_fingerprint(self) -> str:

@@ -33,11 +33,10 @@ STORED_RUN_DEFAULTS: SettingValues = {
 }
 """The value of each key for a stored run that omits it. A key needs an entry if its default would
 change the behavior of a run that an earlier release stored."""
-REPLACED_KEYS: dict[str, str | None] = {
+REPLACED_KEYS: dict[str, str] = {
     "local.bfloat16_worker_fraction": "alternate_kernel_fraction",
-    "data.reader_version": None,
 }
-"""For each key of an earlier release, its current name in the section, or None if it has none."""
+"""For each key of an earlier release, its current name in the section."""
 SETTINGS_HASH_BYTES = 8
 
 
@@ -46,11 +45,8 @@ def migrate_keys(sections: Mapping[str, Any]) -> None:
     for key, name in REPLACED_KEYS.items():
         section_name, _, old_name = key.partition(".")
         table = sections.get(section_name)
-        if isinstance(table, MutableMapping) and old_name in table:
-            if name is None:
-                del table[old_name]
-            elif name not in table:
-                table[name] = table.pop(old_name)
+        if isinstance(table, MutableMapping) and old_name in table and name not in table:
+            table[name] = table.pop(old_name)
 
 
 def migrate_settings(stored: SettingValues) -> SettingValues:
