@@ -150,7 +150,7 @@ def test_trial_shares_no_address_or_external_name_with_the_original(lost_run, tm
     clusters = [directory.read_config().cluster for directory in (original, trial)]
     assert clusters[0].etcd_endpoints and not clusters[1].etcd_endpoints
     assert not set.intersection(*(set(get_node_addresses(item).values()) for item in clusters))
-    assert trial.read_external_id() != original.read_external_id()
+    assert trial.read_external_id() != RunDirectory(lost_run[0].operator).read_external_id()
     assert trial.read_config().local.verifier_count == len(clusters[0].verifiers)
     shutil.rmtree(trial.path / "nodes")
     invoke_command("init", trial.path, "--set=optimizer.learning_rate=0.0001")

@@ -3,7 +3,7 @@
 import click
 
 from stagewise.cli.options import outdated_option, pass_run_directory
-from stagewise.deployment.control import call_leader, present_receipt
+from stagewise.deployment.control import call_leader, wait_for_leader
 from stagewise.deployment.exclusions import repeat_exclusions
 from stagewise.deployment.invitations import record_invitations
 from stagewise.deployment.run_directory import RunDirectory
@@ -20,7 +20,7 @@ def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
 
     A restored run first gets the evictions and revocations that DIR knows.
     """
-    present_receipt(run_directory, allows_outdated)
+    wait_for_leader(run_directory, allows_outdated)
     eviction_count, revocation_count = repeat_exclusions(run_directory)
     if eviction_count or revocation_count:
         click.echo(f"Repeated evictions: {eviction_count:,}. Revocations: {revocation_count:,}.")

@@ -157,6 +157,12 @@ class Leader:
         config = self._pending_config
         return None if config is None else self._find_settings_shortage(config)
 
+    def has_pending_settings(self) -> bool:
+        if self._pending_config is not None:
+            return self.find_file_shortage() is None
+        state = self._ledger.state
+        return not state.settings or state.resolve_config(self._config) != self._config
+
     async def check_settings(self, values: SettingValues) -> None:
         """Raise `RecordError` if `values` are invalid, or exceed a verifier's memory or disk."""
         state = self._ledger.state

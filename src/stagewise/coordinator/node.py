@@ -200,6 +200,7 @@ class Coordinator:
             status,
             warnings=warnings,
             reload_cause=reload_cause,
+            has_pending_settings=leader.has_pending_settings(),
             is_current=self._ledger.has_lease(),
             leader_unix_time=leader.start_unix_time,
             pending_changes=self._list_pending_changes(),

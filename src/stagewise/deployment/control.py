@@ -115,6 +115,33 @@ def present_receipt(run_directory: RunDirectory, allows_outdated: bool) -> None:
         call_leader(run_directory, request, RunStatus, STATUS_TIMEOUT_SECONDS)
 
 
+def wait_for_leader(run_directory: RunDirectory, allows_outdated: bool) -> None:
+    """Wait for the election after a start, and until the leader has applied its run file.
+
+    If no coordinator runs or the election fails, the caller's next request reports the cause.
+    """
+    deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+    while True:
+        present_receipt(run_directory, allows_outdated)
+        is_late = time.monotonic() >= deadline
+        try:
+            status = call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
+        except NoLeaderError as error:
+            if error.is_stopped or is_late:
+                return
+        else:
+            if status.has_pending_settings and is_late:
+                raise DeploymentError(
+                    "the leader has not applied the settings of its run file, which wait for the "
+                    "verifiers. See `stagewise status`, and repeat the command."
+                )
+            needs_operator = any("--allow-outdated" in stall.cause for stall in status.stalls)
+            is_ready = status.is_current and not status.has_pending_settings
+            if is_ready or is_late or (needs_operator and not allows_outdated):
+                return
+        time.sleep(START_RETRY_SECONDS)
+
+
 def request_leader_state(
     run_directory: RunDirectory, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
 ) -> LedgerState:

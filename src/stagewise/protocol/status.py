@@ -164,6 +164,8 @@ class RunStatus(Message, frozen=True):
     """The changes that can still take effect. Complete only if a current leader reports them."""
     reload_cause: str | None = None
     """In the state `reloading`, the change that the stages are applying."""
+    has_pending_settings: bool = False
+    """The leader has yet to record the settings of its run file, or to refuse them."""
     bottleneck: Bottleneck | None = None
     """Set in the state `training`."""
 
