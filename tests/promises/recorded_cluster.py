@@ -20,7 +20,7 @@ from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.attackers import read_attack_plan
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.model.initialization import create_initial_weights
-from stagewise.model.layout import create_layout
+from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import EvictWorker, RunStatus, SetPaused, WorkerStatus
 from stagewise.storage.files import read_records
@@ -35,7 +35,7 @@ from stagewise.testing.history.events import (
 )
 from stagewise.testing.history.history import History
 from stagewise.testing.history.recorder import describe_status
-from stagewise.training.single_process import train_single_process
+from stagewise.training.single_process import SingleProcessTrainer
 from stagewise.transport.peers import get_node_addresses
 from tests.cluster import create_config
 from tests.promises.instrumentation import (
@@ -197,14 +197,34 @@ def check_history(cluster: LocalCluster) -> History:
 def check_single_process_equivalence(cluster: LocalCluster, history: History) -> None:
     """Compare the run with one process that uses the same samples and weight versions."""
     config, steps = cluster.config, history.timeline.steps
-    batches = [history.get_samples(list(step.samples.values())) for step in steps]
-    staleness = [step.commit.staleness for step in steps]
-    expected_weights, losses = train_single_process(config, batches, staleness)
+    trainer, losses = SingleProcessTrainer(config), []
+    layouts = [create_layout(config.model, index) for index in range(config.model.stage_count)]
+    masks = [torch.zeros_like(flat, dtype=torch.bool) for flat in trainer.weights]
+    for step in steps:
+        batch = history.get_samples(list(step.samples.values()))
+        losses.append(trainer.run_step(batch, step.commit.staleness))
+        for layout, mask, (_, second_moment) in zip(layouts, masks, trainer.moments, strict=True):
+            mark_ill_conditioned_weights(layout, config.optimizer.name, second_moment, mask)
     torch.testing.assert_close([step.commit.loss for step in steps], losses, rtol=1e-5, atol=0)
     with open_committed_model(cluster.run_directory) as model:
         assert model.step == len(steps)
-        for index, expected in enumerate(expected_weights):
-            layout = create_layout(config.model, index)
-            change = expected - create_initial_weights(layout, config.training.seed)
-            error = (model.load_stage_weights(index) - expected).norm() / change.norm()
+        for index, (expected, mask) in enumerate(zip(trainer.weights, masks, strict=True)):
+            change = expected - create_initial_weights(layouts[index], config.training.seed)
+            errors = (model.load_stage_weights(index) - expected) / change.norm()
+            error = errors[~mask].norm()
             assert error < 1e-3, f"the weight change of stage {index} has relative error {error}"
+            assert mask.float().mean() < 0.01 and errors[mask].norm() < 0.03
+
+
+def mark_ill_conditioned_weights(
+    layout: StageLayout, optimizer_name: str, second_moment: torch.Tensor, mask: torch.Tensor
+) -> None:
+    """Set `mask` where AdamW divides by a gradient that is near the rounding error of its row.
+
+    Its first direction is the gradient's sign, in which the workers' 15-bit products and float32
+    then differ. See journal/equivalence-test.md.
+    """
+    masks = layout.split(mask)
+    for name, squares in layout.split(second_moment).items():
+        if optimizer_name != "muon" or not name.endswith("_proj.weight"):
+            masks[name] |= (squares > 0) & (squares < 0.005**2 * squares.mean(-1, keepdim=True))

@@ -41,12 +41,7 @@ def test_rollback_restores_the_training_state_and_keeps_evictions(tmp_path):
     assert before and before == after
     history = check_history(cluster)
     assert (len(history.timeline.steps), len(history.timeline.all_steps)) == (10, 16)
-    try:
-        check_single_process_equivalence(cluster, history)
-    except AssertionError as error:
-        if "the weight change" in str(error):
-            pytest.xfail(f"the losses agree with one process, but {error}")
-        raise
+    check_single_process_equivalence(cluster, history)
     losses = [step.commit.loss for step in history.timeline.steps]
     assert [loss for _, _, loss in read_curve(curve_file)] == losses
     assert create_summary(cluster.run_directory).losses == losses

@@ -24,7 +24,7 @@ ACCUMULATION_TOKENS = 2048
 
 
 class SingleProcessTrainer:
-    """`weights` are the flat weights of each stage after `step_count` steps."""
+    """`weights` and both `moments` are the flat tensors of each stage after `step_count` steps."""
 
     def __init__(self, config: RunConfig) -> None:
         model, training = config.model, config.training
@@ -32,7 +32,7 @@ class SingleProcessTrainer:
         self._layouts = [create_layout(model, index) for index in range(model.stage_count)]
         self.weights = [create_initial_weights(layout, training.seed) for layout in self._layouts]
         self.step_count = 0
-        self._moments = [(torch.zeros_like(flat), torch.zeros_like(flat)) for flat in self.weights]
+        self.moments = [(torch.zeros_like(flat), torch.zeros_like(flat)) for flat in self.weights]
         self._replicas = deque[list[Tensor]](maxlen=training.max_steps_in_flight)
         """By staleness and stage index."""
         self._replicas.append([flat.clone() for flat in self.weights])
@@ -60,7 +60,7 @@ class SingleProcessTrainer:
         """Update the weights in place, and return their prediction."""
         assert gradient is not None
         layout, weights = self._layouts[stage_index], self.weights[stage_index]
-        previous_weights, tensors = weights.clone(), (weights, *self._moments[stage_index])
+        previous_weights, tensors = weights.clone(), (weights, *self.moments[stage_index])
         run_reference_step(layout, self._config, self.step_count, gradient, tensors)
         depth = compute_depth(self._config.training, self.step_count + 1)
         return weights + (depth - 1) * (weights - previous_weights)
