@@ -190,12 +190,7 @@ def test_gradual_departure_gives_colluders_no_quorum(monkeypatch):
         assert_stalled(harness, "3 of 9 members are live, and a step needs 4")
 
 
-HONEST_STRIKE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="attackers that are no violators yet are a quorum"
-)
-
-
-@pytest.mark.parametrize("start_step", [pytest.param(0, marks=HONEST_STRIKE), 8])
+@pytest.mark.parametrize("start_step", [0, 8])
 def test_second_honest_worker_ends_the_stall_of_three_attackers_among_four(start_step):
     with create_harness(*NINE_WORKERS, "local.workers_per_stage=4") as harness:
         harness.run_steps(3)

@@ -207,16 +207,12 @@ def test_p4_worker_that_passes_one_late_probe_is_evicted_in_time(monkeypatch, pr
 
 
 LATE_FIRST_STRIKE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its discarded tasks take over 20 attempts"
+    strict=True, raises=AssertionError, reason="peers no longer have the weights of its task"
 )
 
 
 @pytest.mark.parametrize(
-    "seconds",
-    [
-        pytest.param(0.3, marks=LATE_FIRST_STRIKE),
-        pytest.param(1.5, marks=LATE_FIRST_STRIKE, id="late_first_strike"),
-    ],
+    "seconds", [0.3, pytest.param(1.5, marks=LATE_FIRST_STRIKE, id="late_first_strike")]
 )
 def test_p4_worker_that_sends_late_zeros_is_evicted_in_time(monkeypatch, seconds):
     result = run_probe_aware_attack(monkeypatch, f"LateZeros,{seconds=}", attempt_limit=24)

@@ -63,6 +63,9 @@ class StageDetector:
     def count_strikes(self, worker_id: int) -> int:
         return worker_states.count_strikes(self.get_record(worker_id), self.attempt_number)
 
+    def has_recent_strike(self, worker_id: int) -> bool:
+        return worker_states.has_recent_strike(self.get_record(worker_id), self.attempt_number)
+
     def apply_event(self, worker_id: int, event: Event) -> bool:
         """Return whether the worker's record has changed."""
         record = self.get_record(worker_id)

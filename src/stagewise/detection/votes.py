@@ -3,13 +3,14 @@
 Honest digests are equal on any operands. A quorum includes an honest worker, so the digest of a
 quorum is right, and every other is wrong.
 
-If more than a third of a stage are hostile, that no longer holds. Two rules then keep honest
-workers from strikes. A quorum blames nobody if it has a rival. And *violators*, the workers whose
-own results the statistics reject, do not count toward a quorum that blames.
+If more than a third of a stage are hostile, that no longer holds. Three rules then keep honest
+workers from strikes. A quorum blames nobody if it has a rival. *Violators*, the workers whose own
+results the statistics reject, do not count toward a quorum that blames. And a quorum in which all
+have a recent strike blames only such workers, or a violation.
 """
 
 from collections import defaultdict
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Set
 from typing import NamedTuple
 
 from stagewise.detection.quorum import Quorum
@@ -43,6 +44,8 @@ class Vote(NamedTuple):
     """Whether the statistics reject the claimed result."""
     has_own_repetition: bool = False
     """Whether the claimant has computed the result a second time."""
+    struck_ids: Set[int] = frozenset()
+    """The workers with a recent strike."""
 
     @property
     def _is_repeated_on_trust(self) -> bool:
@@ -82,6 +85,8 @@ class Vote(NamedTuple):
         count += self.is_violation and count == 1 and is_pair
         if count >= quorum.size > rival_count:
             outvoted_ids = frozenset(key for key, item in digests.items() if item != digest)
+            if digests.keys() - outvoted_ids <= self.struck_ids:
+                outvoted_ids &= self.struck_ids | (supporter_ids if self.is_violation else set())
             return Decision(is_supported and digest == claim, outvoted_ids)
         is_majority = sum(map(quorum.is_voter, supporter_ids)) > len(opponent_ids)
         return Decision(is_supported and is_majority)

@@ -4,7 +4,7 @@ import asyncio
 import mmap
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.worker_states import Origin
@@ -58,6 +58,16 @@ MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = 20e6
 TensorRequest = Callable[[list[WorkItem]], Awaitable[bool]]
 
 
+class LateReply(NamedTuple):
+    """The outputs of a forward task that peers have taken over."""
+
+    tasks: "StageTasks"
+    work_items: list[WorkItem]
+    request: Forward[Any] | Backward[Any]
+    origin: Origin
+    reply: Tensors | Results
+
+
 class StageTasks:
     """Sends tasks on the weights of one attempt.
 
@@ -90,6 +100,7 @@ class StageTasks:
         """By worker ID, the microbatches whose weight gradient it has had the operands for."""
         self._compressed_size = self._decompressed_size = 0
         self.hand_off_host = select_hand_off_host(host, codecs)
+        self.on_late_reply: Callable[[LateReply], None] = lambda _: None
         self.payloads = AttemptPayloads(host, attempt, codecs)
 
     def get_origin(self, link: WorkerLink) -> Origin:
@@ -137,6 +148,7 @@ class StageTasks:
         reply_type: type[Reply],
         cost: RequestCost,
         queue: Queue | None = None,
+        on_late_reply: Callable[[Any], None] | None = None,
     ) -> asyncio.Future[Reply | None]:
         link.last_task_attempt = max(link.last_task_attempt, self.attempt.number)
         queue = Queue.AUDITS if self._is_probe else queue
@@ -148,6 +160,7 @@ class StageTasks:
             self.replica_hash,
             has_deadline=not self._is_probe,
             route=self.payloads.route_request,
+            on_late_reply=on_late_reply,
         )
 
     async def request_forward(self, work_items: Sequence[WorkItem]) -> bool:
@@ -310,7 +323,25 @@ class StageTasks:
             kind, size = RequestKind.FORWARD, codecs.output_size
         reply_size = count * (DIGEST_SIZE if has_digests else size)
         cost = RequestCost(kind, request.get_payload_size(), reply_size, count)
-        reply: Tensors | Results | None = await self.send_task(link, request, Tensors, cost)
+
+        def report_late_reply(reply: Tensors | Results) -> None:
+            if direction is Direction.FORWARD and not self._is_probe:
+                copies = [work.copy_operands(link) for work in work_items]
+                self.on_late_reply(LateReply(self, copies, request, origin, reply))
+
+        reply = await self.send_task(link, request, Tensors, cost, None, report_late_reply)
+        return await self.record_results(work_items, request, origin, reply)
+
+    async def record_results(
+        self,
+        work_items: Sequence[WorkItem],
+        request: Forward[Any] | Backward[Any],
+        origin: Origin,
+        reply: Tensors | Results | None,
+    ) -> bool:
+        """Return whether `reply` is well-formed. Each work item then has its result."""
+        link, codecs = work_items[0].link, self.codecs
+        direction = Direction.FORWARD if isinstance(request, Forward) else Direction.BACKWARD
         if isinstance(reply, Tensors):  # Otherwise its route has decoded it.
             reply = await self.hand_off_host.run_blocking(decode_results, codecs, request, reply)
         if reply is None:

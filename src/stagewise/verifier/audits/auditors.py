@@ -88,9 +88,16 @@ class Auditors:
             for key, count in strike_counts.items()
             if count >= MAX_STRIKE_COUNT or key in self._pool.violators
         }
-        context = self.quorum, violator_ids, claim.is_violation
+        struck_ids = {key for key, count in strike_counts.items() if count}
         return Vote(
-            claim.worker_id, digests, auditor_count, *context, claim.worker_id in claim.reviews
+            claim.worker_id,
+            digests,
+            auditor_count,
+            self.quorum,
+            violator_ids,
+            is_violation=claim.is_violation,
+            has_own_repetition=claim.worker_id in claim.reviews,
+            struck_ids=set(filter(self._pool.detector.has_recent_strike, struck_ids)),
         )
 
     def list_ineligible_ids(self, claim: Claim) -> set[int]:

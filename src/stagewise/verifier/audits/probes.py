@@ -5,8 +5,9 @@ on any peer, however late or far behind the tested worker is.
 """
 
 import asyncio
+import contextlib
 from collections import deque
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from typing import NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
@@ -26,7 +27,7 @@ from stagewise.verifier.audits.auditors import NO_CLAIMANT_ID, Auditors
 from stagewise.verifier.audits.random_operands import draw_operands
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
-from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.tasks import LateReply, StageTasks
 from stagewise.verifier.work_items import Claim, Result, Review, UploadClaim, WorkItem
 
 PROBE_INTERVAL_ATTEMPTS = 8
@@ -70,6 +71,7 @@ class Probes:
         self._running_links: dict[WorkerLink, asyncio.Task[None]] = {}
         self._awaited_counts: dict[int, int] = {}
         """By worker ID, its number of strikes when a step last waited for its probe."""
+        self._late_replies: list[LateReply] = []
         self._has_changed = asyncio.Event()
 
     def begin_attempt(self, tasks: StageTasks) -> None:
@@ -77,6 +79,7 @@ class Probes:
         self._attempt = _Attempt(
             tasks.attempt, tasks.oldest_attempt_number, tasks.replica_hash, links
         )
+        tasks.on_late_reply = self._add_late_reply
         for link in filter(self._is_exempt, self._pool.links.values()):
             self._pool.detector.apply_event(link.worker_id, Outcome.PASS)
         self.start_due_probes()
@@ -90,7 +93,7 @@ class Probes:
         for link, task in self._running_links.items():
             worker_id, count = link.worker_id, self._last_strike_counts[link.worker_id]
             is_late = number > self._last_attempt_numbers[worker_id] + MAX_LAG_ATTEMPTS
-            is_recent = has_recent_strike(self._pool.detector.get_record(worker_id), number)
+            is_recent = self._pool.detector.has_recent_strike(worker_id)
             if is_late and is_recent and count > self._awaited_counts.get(worker_id, 0):
                 self._awaited_counts[worker_id] = count
                 late.append(task)
@@ -120,6 +123,8 @@ class Probes:
         async with asyncio.TaskGroup() as group:
             while await self._has_changed.wait():
                 self._has_changed.clear()
+                while self._late_replies:
+                    group.create_task(_audit_late_reply(self._late_replies.pop()))
                 if (attempt := self._attempt) is None:
                     continue
                 due = [link for link in self._pool.links.values() if self._is_due(link, attempt)]
@@ -135,6 +140,13 @@ class Probes:
                             self._run_probe(link, probe, attempt)
                         )
 
+    def _add_late_reply(self, late: LateReply) -> None:
+        """A probe would wait behind all discarded tasks, so their results are the first test."""
+        record = self._pool.detector.get_record(late.work_items[0].link.worker_id)
+        if can_give_strike(record, late.origin):
+            self._late_replies.append(late)
+            self._has_changed.set()
+
     def _is_exempt(self, link: WorkerLink) -> bool:
         """Return whether each step needs the worker's audits, and a probe would delay them."""
         pool, seconds = self._pool, 2 * self._codecs.hand_off_size / link.timing.downlink
@@ -149,9 +161,10 @@ class Probes:
         last_number = self._last_attempt_numbers.get(link.worker_id, -1)
         if link in self._running_links or link in attempt.selected_links or number == last_number:
             return False
-        if link.is_draining or link.is_overdue or not (link.is_measured and link.replica_hashes):
+        if link.is_draining or not (link.is_measured and link.replica_hashes):
             return False
-        if self._is_exempt(link):
+        is_postponed = link.is_overdue and not detector.has_recent_strike(link.worker_id)
+        if is_postponed or self._is_exempt(link):
             return False
         match detector.get_state(link.worker_id):
             case State.UNVERIFIED | State.PROBATION:
@@ -200,11 +213,8 @@ class Probes:
         self._probes.appendleft(_Probe(attempt, upload, collection))
 
     async def _run_probe(self, link: WorkerLink, probe: _Probe, attempt: _Attempt) -> None:
-        try:
+        with _report_errors():
             await self._test_worker(link, probe, attempt)
-        except Exception as error:  # One worker's results must not end the whole stage.
-            context = {"message": "A probe failed", "exception": error}
-            asyncio.get_running_loop().call_exception_handler(context)
         del self._running_links[link]
         duration = self._pool.detector.attempt_number - attempt.id.number
         self._rest_ends[link.worker_id] = attempt.id.number + PROBE_INTERVAL_ATTEMPTS * duration
@@ -266,6 +276,22 @@ def _copy_reviews(claim: Claim, tested_id: int) -> dict[int, Review]:
     """A disputed review of the tested worker may be its earlier fault, and refutes nothing."""
     is_unanimous = len({item.digest for item in claim.reviews.values()}) == 1 < len(claim.reviews)
     return {key: item for key, item in claim.reviews.items() if is_unanimous or key != tested_id}
+
+
+@contextlib.contextmanager
+def _report_errors() -> Iterator[None]:
+    """One worker's results must not end the whole stage."""
+    try:
+        yield
+    except Exception as error:
+        context = {"message": "A probe failed", "exception": error}
+        asyncio.get_running_loop().call_exception_handler(context)
+
+
+async def _audit_late_reply(late: LateReply) -> None:
+    with _report_errors():
+        if await late.tasks.record_results(late.work_items, late.request, late.origin, late.reply):
+            await _audit_work(late.tasks, late.work_items[0], None, 1)
 
 
 async def _audit_work(

@@ -71,6 +71,8 @@ class Request:
     is_abandoned: bool = False
     report_pause: Callable[[float], bool] | None = None
     """Gets the delay of the reply, and returns whether it was a pause. That is no speed sample."""
+    on_late_reply: Callable[[Any], None] | None = None
+    """Gets the reply if the request was abandoned."""
 
     @property
     def is_awaited(self) -> bool:
@@ -174,12 +176,14 @@ class WorkerLink:
         replica_hash: str | None = None,
         has_deadline: bool = False,
         route: Route | None = None,
+        on_late_reply: Callable[[Any], None] | None = None,
     ) -> asyncio.Future[Reply | None]:
         """The request follows the delta that creates `replica_hash`. Cancelling withdraws it."""
         result = asyncio.get_running_loop().create_future()
         request = Request(
             message, reply_type, cost, queue, replica_hash, has_deadline, result, route
         )
+        request.on_late_reply = on_late_reply
         if isinstance(message, WeightsDelta):
             self._blocked.setdefault(message.replica_hash, [])
         if replica_hash in self._blocked:
@@ -189,7 +193,7 @@ class WorkerLink:
         return result
 
     def abandon_requests(self) -> None:
-        """Resolve every request with a deadline to None. Late replies are ignored."""
+        """Resolve every request with a deadline to None."""
         for request in self.pending:
             request.is_abandoned = True
         for request in self._iterate_requests():
@@ -285,6 +289,8 @@ class WorkerLink:
         if error is None:
             payload_size = call.result().get_payload_size()
             self.on_reply(self, request, payload_size, service_seconds)
+            if request.is_abandoned and request.on_late_reply:
+                request.on_late_reply(call.result())
             if not (request.report_pause and request.report_pause(delay_seconds)):
                 timing.record_reply(
                     request.cost, service_seconds, now - request.send_time, payload_size
