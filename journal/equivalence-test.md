@@ -32,6 +32,6 @@ The rule uses only the reference. In the 20 process tests that compare weights:
 
 | | Largest | Limit |
 |---|--:|--:|
-| Error of the other weights | 0.057% in the first 8 tests; all 20 pass | 0.1%, as before |
-| Fraction that is ill-conditioned | 0.54% in those 8 | 1% |
+| Error of the other weights | 0.057% | 0.1%, as before |
+| Fraction that is ill-conditioned | 0.54% | 1% |
 | Their error | 1.1% | 3% |

@@ -82,18 +82,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - The first step of a 7B stage reports a stall of the storage while Muon runs. Two of five honest 7B workers on shared cores were late once.
 - One gross attacker on the slowest link lasted 24 attempts at 8 steps in flight, in one of 163 random harness runs.
 
-## Regressions beside paced requests, trellis codes and the rational Muon
-
-| Test | What is known |
-|---|---|
-| `three_attackers_among_four[0]` | Fails since 723c5a48. Three guesses did not help: outvoted auditors as violators, no strikes for a probe's auditors, and sparing the supporters of a claim without a violation |
-| `rollback_restores_the_training_state` | Passed at 1d45cd1d. Errors of 0.2% and 1.1% against a limit of 0.1%, with equal losses. The suspects are Muon's gain on small singular values, and the replay in place |
-| `sends_late_zeros[0.3]` | Passed at ef3d117e. The worker is late in attempt 14, and gets its first probe in attempt 30 |
-| `fastest_worker_of_a_stage[delay]` | 76% remains. `MAX_SHARE_RATIO` 3 gives 79.8%, and 2.5 passes. Its cost on `home` is unmeasured |
-| `median_of_eight_attempts`, 8 in flight | 5, 5, 9, 9, 9, 9. It passes with either lower ratio, perhaps by chance |
-
-`fails_a_task_after_each` now passes, although no change aimed at it.
-
 ## Unfinished work in the history
 
 | Work | Patch | State |

@@ -43,12 +43,7 @@ def assert_goodput_remains(attack_name, **links):
     assert measure_goodput(attack_name, **links) >= MIN_GOODPUT_FRACTION * clean_goodput
 
 
-LOST_QUARTER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="76% remains")
-
-
-@pytest.mark.parametrize(
-    "attack_name", [pytest.param("delay", marks=LOST_QUARTER), "withheld_uploads"]
-)
+@pytest.mark.parametrize("attack_name", ["delay", "withheld_uploads"])
 def test_fastest_worker_of_a_stage_takes_at_most_a_fifth_of_the_goodput(attack_name):
     assert_goodput_remains(attack_name, attacker_count=1, uplink_decay=0.9)
 

@@ -241,15 +241,8 @@ def test_p4_probes_that_outlast_the_weights_of_all_peers_give_strikes(monkeypatc
     assert_evicted_without_damage(result)
 
 
-MEDIAN_OF_NINE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median is 9")
-
-
 @pytest.mark.parametrize(
-    "override",
-    [
-        "verification.audit_fraction=0",
-        pytest.param("training.max_steps_in_flight=8", marks=MEDIAN_OF_NINE),
-    ],
+    "override", ["verification.audit_fraction=0", "training.max_steps_in_flight=8"]
 )
 def test_p4_gross_attackers_are_evicted_with_a_median_of_eight_attempts(override):
     attacks = create_gross_mixture(6)
