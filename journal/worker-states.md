@@ -66,3 +66,32 @@ The test still failed, with work in 148 of 2,000 attempts: two pauses had made t
 - An attacker that delays each probe by 9 s left after 81 attempts of 0.2 s. A longer wait would give each attacker that much of the run's time.
 - The violators at a commit ignore taint, so a neighbour can keep honest votes from counting until their next probe or upload. It delays strikes, and gives none.
 - A dispute whose attempt closes first stays open, so its claimant needs a quorum until the verifier restarts.
+
+## Late results are audited
+
+An attacker that sent zeros 0.3 s late left after 22 attempts. Peers took over its tasks in its first attempt, and nobody looked at its replies.
+Its first probe waited 16 attempts behind those tasks, because paced requests send more of them at once.
+
+The outputs of an abandoned forward task now get an audit like dropped work, and a worker with a recent strike gets its probe even while it is overdue.
+Together they give 9 attempts. We did not measure them apart. At 1.5 s the peers no longer have the weights, so that case stays open.
+Collecting a quorum's digest at every abandonment would close it, for ten more audits whenever an honest worker is late.
+
+## A quorum of struck workers
+
+Three of four workers began to send zeros in the middle of an attempt, first as auditors. Each got a strike, lost its admitted work, and so never became a violator.
+They then agreed on the digest of a probe, and outvoted the honest worker.
+
+| Guess | Result |
+|---|---|
+| Outvoted auditors count as violators | Still failed |
+| The auditors of a probe get no strike | Still failed |
+| The supporters of a claim without a violation get no strike | Still failed |
+| A quorum in which all have a recent strike blames only such workers, or a violation | Honest strikes in 0 of 24 runs, against 1 of 24 |
+
+The three guesses came before we had printed the votes. The rule is no guarantee: two attackers without a strike are a quorum of four, and only a payload shows zeros.
+
+## The median at 8 steps in flight
+
+The test's seed gives a median of 7.5 attempts, but five other seeds give 9.5 to 10. The count starts at the attempt of the first wrong result.
+Its input gradient or upload is sent when five to seven further attempts have opened, and two more strikes take at least three.
+A probe in the attempt that has already selected the worker would save one, but would share that attempt's sum on the worker.

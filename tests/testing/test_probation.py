@@ -254,6 +254,16 @@ def test_p4_gross_attackers_are_evicted_with_a_median_of_eight_attempts(override
         assert attacker.evicted_attempt >= attacker.evidence.attempt_number, "open attempts count"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median is 10")
+def test_p4_median_of_eight_attempts_holds_for_other_seeds_with_eight_steps_in_flight():
+    counts = []
+    for seed in (1, 2):
+        overrides = NO_RAMP, "training.max_steps_in_flight=8", f"training.seed={seed}"
+        result = run_attacks(create_gross_mixture(6), *overrides, attempt_limit=30, start_step=10)
+        counts += result.attempts_to_evict
+    assert statistics.median(counts) <= 8
+
+
 def test_p4_intermittent_attackers_are_evicted():
     result = run_attacks(["noise,period=8,count=3"], attempt_limit=30)
     assert_evicted_without_damage(result)
