@@ -25,6 +25,7 @@ from stagewise.testing.simulator.operations_scenarios import (
     TurnoverSimulation,
     WorkerLinkSimulation,
 )
+from stagewise.testing.simulator.relay_scenarios import RelayLossSimulation, RelaySimulation
 from stagewise.testing.simulator.simulation import Simulation
 
 SCENARIOS = {
@@ -36,6 +37,8 @@ SCENARIOS = {
     "worker-links": WorkerLinkSimulation,
     "turnover": TurnoverSimulation,
     "tight-disks": TightDiskSimulation,
+    "relays": RelaySimulation,
+    "relay-loss": RelayLossSimulation,
     "restore": RestoreSimulation,
 }
 PROGRESS_SEED_COUNT = 50

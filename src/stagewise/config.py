@@ -242,6 +242,9 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     """If false, the coordinator draws the stages of honest workers, and may move them."""
     verifier_count: PositiveInt | None = None
     """Verifiers beyond `model.stage_count` are standbys. Default: one a stage, and at least 2."""
+    relays_per_stage: NonNegativeInt = 0
+    """Each adds a link of `verifier_mbit` to its stage, and a process. Use them if that link limits
+    the step. See journal/relays.md."""
     coordinator_count: PositiveInt = 1
     """All but one are standbys."""
     memory_limit_gib: PositiveFloat | None = None
@@ -259,7 +262,7 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     link_change_seconds: PositiveFloat | None = None
     """If set, each worker's link is drawn anew at random times, with this mean interval."""
     verifier_mbit: PositiveFloat = 10_000.0
-    """The rate of a verifier's link in each direction, in Mbit/s."""
+    """The rate of a verifier's or a relay's link in each direction, in Mbit/s."""
     worker_gflops: PositiveFloat | None = None
     """If set, each worker computes no faster than a device of this many GFLOP/s."""
     rate_scale: PositiveFloat = 1.0

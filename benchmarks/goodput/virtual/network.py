@@ -24,7 +24,7 @@ class EmulatedNetwork(ShapedNetwork):
         return BACKBONE_LATENCY_SECONDS
 
     def _create_link(self, name: str) -> Link:
-        is_verifier = name.startswith("verifier")
+        is_verifier = name.startswith(("verifier", "relay"))
         profile = self._verifier_profile if is_verifier else self.get_link(name).profile
         return Link(profile, lambda: self.world.loop.now)
 

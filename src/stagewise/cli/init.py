@@ -44,7 +44,7 @@ from stagewise.detection.auditor_count import describe_collusion_risk
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
 from stagewise.protocol.settings import flatten_config
 
-FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410}
+FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410, "relays": 7500}
 LOOPBACK_HOSTS = {"coordinators": ["127.0.0.1"], "verifiers": ["127.0.0.1"] * 2}
 ADDITION_STEPS = """
 Next:
@@ -79,6 +79,13 @@ Next:
     metavar="HOST[:PORT]",
     help="Append a verifier, also to a run that has started. Also repeatable.",
 )
+@click.option(
+    "--relay",
+    "relays",
+    multiple=True,
+    metavar="HOST[:PORT]",
+    help="The address of a relay, which volunteers should be able to reach. Also repeatable.",
+)
 @override_option
 @click.option(
     "--from-run",
@@ -103,7 +110,7 @@ def command(
     added_verifiers: tuple[str, ...],
     **hosts: tuple[str, ...],
 ) -> None:
-    """Write DIR/run.toml, the credentials, and a bundle for each coordinator and verifier.
+    """Write DIR/run.toml, the credentials, and a bundle for each trusted node.
 
     After you edit DIR/run.toml, run `stagewise init DIR` again to update the bundles.
     """
@@ -136,7 +143,7 @@ def command(
         overrides = (*_list_model_edits(run_directory, base), *overrides)
     own_overrides, overrides = overrides, (*list_quorum_overrides(run_file), *overrides)
     config = load_config(run_file, preset, overrides, base, is_started)
-    if empty_keys := [key for key in hosts if not getattr(config.cluster, key)]:
+    if empty_keys := [key for key in LOOPBACK_HOSTS if not getattr(config.cluster, key)]:
         defaults = [_format_addresses(key, LOOPBACK_HOSTS[key]) for key in empty_keys]
         config = load_config(overrides=defaults, base=config, is_started=is_started)
     forced_keys = []
@@ -335,6 +342,8 @@ def _format_next_steps(
     if config.model.checkpoint and run_directory.new_run_marker.exists():
         lines.append(f"- Each verifier must have access to {config.model.checkpoint}")
     lines.append("- Run `stagewise coordinator BUNDLE` or `stagewise verifier BUNDLE` there.")
+    if config.cluster.relays:
+        lines.append("- Run `stagewise relay BUNDLE` for each relay, before or during the run.")
     if run_directory.new_run_marker.exists():
         lines.append(f"- Run `stagewise start {directory}` here, once.")
     lines.append(f"- Run `stagewise invite {directory} --count N` for the volunteers.")

@@ -31,6 +31,7 @@ COMMAND_SUMMARIES = {
     "revoke": "Revoke unused invitations.",
     "coordinator": "Run a coordinator.",
     "verifier": "Run a verifier.",
+    "relay": "Add this machine's link and cores to a stage.",
     "worker": "Join a run as a volunteer.",
     "status": "Show the progress of a run, and why it is stalled.",
     "pause": "Pause a run after the steps in flight.",

@@ -123,9 +123,10 @@ def _format_remaining_time(status: RunStatus) -> str:
 def _create_stage_table(status: RunStatus) -> Table:
     table = Table("stage", "verifier", "backup", "live", "active", "audits", "weights", box=None)
     for stage in status.stages:
+        relays = f" + {stage.relay_count} relay{'s' * (stage.relay_count > 1)}"
         table.add_row(
             str(stage.stage_index),
-            stage.owner or "-",
+            (stage.owner or "-") + (relays if stage.relay_count else ""),
             stage.backup or "-",
             str(stage.live_worker_count),
             str(stage.active_worker_count),

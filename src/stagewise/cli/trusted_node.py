@@ -1,9 +1,11 @@
-"""What `stagewise coordinator` and `stagewise verifier` have in common."""
+"""What the commands of the trusted nodes have in common."""
 
+import os
 from collections.abc import Callable
 
 import click
 
+from stagewise.cli.formatting import KERNEL_NOTICE
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.listening import choose_listen_address
@@ -44,6 +46,12 @@ def select_node_name(run_directory: RunDirectory, role: str, index: int | None) 
 def select_listen_address(run_directory: RunDirectory, name: str, option: str | None) -> str | None:
     address = get_node_addresses(run_directory.read_config().cluster).get(name)
     return option or (address and choose_listen_address(address))
+
+
+def prepare_kernels() -> None:
+    """Call it before the numerical libraries are imported. `numerics.parallel` gives the reason."""
+    os.environ.update(OMP_NUM_THREADS="1", MKL_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+    click.echo(KERNEL_NOTICE, err=True)
 
 
 def _check_address(address: str) -> str:

@@ -1,12 +1,15 @@
 """`stagewise verifier`."""
 
 import math
-import os
 
 import click
 
-from stagewise.cli.formatting import KERNEL_NOTICE
-from stagewise.cli.trusted_node import add_node_parameters, select_listen_address, select_node_name
+from stagewise.cli.trusted_node import (
+    add_node_parameters,
+    prepare_kernels,
+    select_listen_address,
+    select_node_name,
+)
 from stagewise.deployment.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory
 
@@ -34,9 +37,7 @@ def command(
     name = select_node_name(run_directory, "verifier", index)
     configure_logging()
     listen_address = select_listen_address(run_directory, name, listen_address)
-    # The libraries read these when they are imported. `numerics.parallel` gives the reason.
-    os.environ.update(OMP_NUM_THREADS="1", MKL_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
-    click.echo(KERNEL_NOTICE, err=True)
+    prepare_kernels()
 
     from stagewise.deployment.trusted_nodes import run_until_signal, serve_verifier
     from stagewise.numerics.parallel import set_task_thread_count

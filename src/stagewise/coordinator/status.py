@@ -17,7 +17,6 @@ from stagewise.protocol.status import (
     RunState,
     RunStatus,
     StageStatus,
-    StageUsage,
     Stall,
     StepSummary,
     WorkerState,
@@ -45,10 +44,10 @@ def create_run_status(
         _create_worker_status(ledger, worker_id, live.get(worker_id))
         for worker_id in ledger.workers
     ]
-    usages = {index: report.usage for index, report in enumerate(reports) if report}
+    stage_reports = dict(enumerate(reports))
     stages = [
         _create_stage_status(
-            ledger, stage_index, workers, causes.get(stage_index), usages.get(stage_index)
+            ledger, stage_index, workers, causes.get(stage_index), stage_reports.get(stage_index)
         )
         for stage_index in range(len(ledger.stages))
     ]
@@ -137,7 +136,7 @@ def _create_stage_status(
     stage_index: int,
     workers: Sequence[WorkerStatus],
     stall_cause: str | None,
-    usage: StageUsage | None,
+    report: StageReport | None,
 ) -> StageStatus:
     workers = [worker for worker in workers if worker.stage_index == stage_index]
     states = [worker.state for worker in workers]
@@ -151,7 +150,8 @@ def _create_stage_status(
         live_worker_count=sum(state not in ("offline", "evicted") for state in states),
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,
-        usage=usage,
+        usage=report.usage if report else None,
+        relay_count=report.relay_count if report else 0,
         audit_count=ledger.stage_audit_counts.get(stage_index, 0),
         discarded_audit_count=ledger.discarded_audit_counts.get(stage_index, 0),
     )

@@ -218,7 +218,7 @@ def _create_copy(backup: RunDirectory, directory: Path) -> None:
     count = len(config.cluster.coordinators)
     cluster = ClusterConfig(
         coordinators=addresses[:count],
-        verifiers=addresses[count:],
+        verifiers=addresses[count:][: len(config.cluster.verifiers)],
         failover_seconds=config.cluster.failover_seconds,
     )
     text = _read_portable_run_file(backup)

@@ -123,7 +123,7 @@ def _check_cluster(cluster: ClusterConfig) -> None:
             f"use at least {2 * POLL_SECONDS:g}, twice the interval of the health checks.",
         )
     keys_by_address: dict[str, str] = {}
-    for role in ("coordinators", "verifiers"):
+    for role in ("coordinators", "verifiers", "relays"):
         for index, address in enumerate(getattr(cluster, role)):
             key = f"cluster.{role}[{index}]"
             host, _, port = address.rpartition(":")

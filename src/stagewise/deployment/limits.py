@@ -11,6 +11,7 @@ MAX_COUNTS = {
     "training.microbatch_count": 65_536,
     "local.workers_per_stage": 4096,
     "local.verifier_count": 2048,
+    "local.relays_per_stage": 64,
     "local.coordinator_count": 64,
 }
 """Time and memory at start-up are proportional to these, so a typo would hang the command."""

@@ -1,4 +1,4 @@
-"""Starts a coordinator or a verifier from a run directory, on the real machine."""
+"""Starts a coordinator, a verifier or a relay from a run directory, on the real machine."""
 
 import asyncio
 import contextlib
@@ -123,8 +123,7 @@ async def serve_verifier(
     config, credentials = _load_node(run_directory, name)
     directory = run_directory.get_node_directory(name)
     _check_origin(run_directory, name, credentials.run_id, config)
-    hand_off_size = config.model.sequence_length * config.model.hidden_size
-    host = create_host(directory, credentials, link, hand_off_size)
+    host = create_host(directory, credentials, link, _estimate_hand_off_size(config))
     # The run may depend on its blobs and its vote, so a used verifier starts and declines stages.
     if not (await host.disk.list_files(BLOB_DIRECTORY) or (directory / LEDGER_FILE_NAME).exists()):
         _check_capacity(config, name, await measure_capacity(host, limits, LedgerState()))
@@ -146,6 +145,21 @@ async def serve_verifier(
             limits=limits,
             location=locate_node(get_node_addresses(config.cluster)[name], listen_address),
         )
+
+
+async def serve_relay(
+    run_directory: RunDirectory,
+    name: str,
+    link: LinkProfile | None = None,
+    listen_address: str | None = None,
+) -> None:
+    """Run until cancelled."""
+    config, credentials = _load_node(run_directory, name)
+    from stagewise.relay.node import run_relay
+
+    directory = run_directory.get_node_directory(name)
+    host = create_host(directory, credentials, link, _estimate_hand_off_size(config))
+    await run_relay(host, config, name, listen_address)
 
 
 def run_until_signal(node: Coroutine[Any, Any, None]) -> None:
@@ -180,6 +194,10 @@ def _load_node(run_directory: RunDirectory, name: str) -> tuple[RunConfig, Crede
         raise DeploymentError(f"[cluster] in {run_directory.run_file} has no address for {name}.")
     logger.info("starting %s of run %s at %s", name, credentials.run_id, addresses[name])
     return config, credentials
+
+
+def _estimate_hand_off_size(config: RunConfig) -> int:
+    return config.model.sequence_length * config.model.hidden_size
 
 
 def _check_capacity(config: RunConfig, name: str, capacity: Capacity) -> None:

@@ -94,7 +94,7 @@ def read_existing_config(run_directory: RunDirectory) -> RunConfig | None:
 
 
 class LocalCluster:
-    """One launch of a run. Node names are `coordinator-I`, `verifier-I` and `worker-STAGE-SLOT`."""
+    """One launch of a run. Node names are `ROLE-INDEX`, or `worker-STAGE-SLOT`."""
 
     node_hook: str | None = None
     """The `NodeSpec.hook` of every node. A subclass sets it to instrument the processes."""
@@ -209,6 +209,7 @@ class LocalCluster:
         config, run_directory = self.config, self.run_directory
         existing = read_existing_config(run_directory)
         previous = existing or config
+        relay_count = config.model.stage_count * config.local.relays_per_stage
         cluster = replace(
             config.cluster,
             coordinators=reserve_addresses(
@@ -217,6 +218,7 @@ class LocalCluster:
             verifiers=reserve_addresses(
                 previous.cluster.verifiers, get_verifier_count(config), stack
             ),
+            relays=reserve_addresses(previous.cluster.relays, relay_count, stack),
         )
         worker_count = config.local.workers_per_stage
         scheduling = replace(config.scheduling, min_workers_per_stage=worker_count)

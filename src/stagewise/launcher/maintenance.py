@@ -13,7 +13,9 @@ class _TrustedCluster(LocalCluster):
 
     def _prepare_run(self, stack: contextlib.ExitStack) -> None:
         super()._prepare_run(stack)
-        self.nodes = {name: spec for name, spec in self.nodes.items() if spec.role != "worker"}
+        self.nodes = {
+            name: spec for name, spec in self.nodes.items() if spec.role not in ("worker", "relay")
+        }
 
 
 @contextlib.contextmanager

@@ -7,7 +7,7 @@ import msgspec
 from stagewise.transport.invitation import Invitation
 from stagewise.transport.link import LinkProfile
 
-Role = Literal["coordinator", "verifier", "worker"]
+Role = Literal["coordinator", "verifier", "relay", "worker"]
 
 
 class WorkerSpec(msgspec.Struct, frozen=True):

@@ -9,6 +9,7 @@ import random
 import numpy as np
 import torch
 
+import stagewise.relay.node
 import stagewise.verifier.node  # noqa: F401  Loaded once, before the forks.
 from stagewise.adversaries.attacker import Attacker, AttackObserver
 from stagewise.adversaries.engine import AttackingEngine
@@ -21,6 +22,7 @@ from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirect
 from stagewise.deployment.trusted_nodes import (
     run_until_signal,
     serve_coordinator,
+    serve_relay,
     serve_verifier,
     start_local_run,
 )
@@ -52,8 +54,8 @@ def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
     set_task_thread_count(count_cores())
     if spec.name == FIRST_COORDINATOR_NAME:
         start_local_run(run_directory)
-    serve_node = serve_coordinator if spec.role == "coordinator" else serve_verifier
-    run_until_signal(serve_node(run_directory, spec.name, spec.link))
+    nodes = {"coordinator": serve_coordinator, "relay": serve_relay}
+    run_until_signal(nodes.get(spec.role, serve_verifier)(run_directory, spec.name, spec.link))
     return 0
 
 

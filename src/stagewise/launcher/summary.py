@@ -52,7 +52,9 @@ class Summary(msgspec.Struct, frozen=True):
     verifier_sent_bytes_per_step: float | None = None
     worker_sent_bytes_per_step: float | None = None
     worker_received_bytes_per_step: float | None = None
-    """The three are means for one node and one committed step, without the start-up."""
+    verifier_received_bytes_per_step: float | None = None
+    relay_sent_bytes_per_step: float | None = None
+    """These five are means for one node and one committed step, without the start-up."""
 
 
 def create_summary(run_directory: RunDirectory) -> Summary:
@@ -76,6 +78,8 @@ def create_summary(run_directory: RunDirectory) -> Summary:
         dropped_microbatch_count=sum(dropped_count for _, dropped_count in summaries),
         workers=_summarize_workers(run_directory, state),
         verifier_sent_bytes_per_step=traffic.compute_bytes_per_step("verifier_sent"),
+        verifier_received_bytes_per_step=traffic.compute_bytes_per_step("verifier_received"),
+        relay_sent_bytes_per_step=traffic.compute_bytes_per_step("relay_sent"),
         worker_sent_bytes_per_step=traffic.compute_bytes_per_step("worker_sent"),
         worker_received_bytes_per_step=traffic.compute_bytes_per_step("worker_received"),
     )

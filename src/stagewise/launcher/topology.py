@@ -38,6 +38,10 @@ def create_node_specs(
         NodeSpec(f"verifier-{index}", "verifier", index if index < stage_count else None, link)
         for index in range(get_verifier_count(config))
     ]
+    relays = [
+        NodeSpec(f"relay-{index}", "relay", index % stage_count, link)
+        for index in range(stage_count * local.relays_per_stage)
+    ]
     coordinators = [
         NodeSpec(f"coordinator-{index}", "coordinator", None)
         for index in range(local.coordinator_count)
@@ -47,7 +51,7 @@ def create_node_specs(
         for slot in range(local.workers_per_stage)
         for stage_index in range(stage_count)
     ]
-    return verifiers + coordinators + workers
+    return verifiers + coordinators + relays + workers
 
 
 def _create_worker_spec(

@@ -103,6 +103,8 @@ class StageStatus(msgspec.Struct, frozen=True):
     discarded_audit_count: int = 0
     """Repetitions of its microbatches in the committed steps, and in the rolled-back ones."""
     usage: StageUsage | None = None
+    relay_count: int = 0
+    """The relays that its next attempt would use."""
 
 
 class StepSummary(msgspec.Struct, frozen=True):

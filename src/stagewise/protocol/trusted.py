@@ -246,6 +246,7 @@ class StageReport(msgspec.Struct, frozen=True):
     download: BlobId | None = None
     """The replica that new workers download. Its ID looks like that of a pending snapshot."""
     usage: StageUsage | None = None
+    relay_count: int = 0
 
 
 class Capacity(msgspec.Struct, frozen=True):

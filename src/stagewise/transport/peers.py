@@ -15,8 +15,12 @@ _Waiters = list[asyncio.Future[Connection]]
 
 
 def get_node_addresses(cluster: ClusterConfig) -> dict[str, str]:
-    """Return the `host:port` address of every coordinator and verifier, by name."""
-    return get_coordinator_addresses(cluster) | get_verifier_addresses(cluster)
+    """Return the `host:port` address of every coordinator, verifier and relay, by name."""
+    return (
+        get_coordinator_addresses(cluster)
+        | get_verifier_addresses(cluster)
+        | get_relay_addresses(cluster)
+    )
 
 
 def get_coordinator_addresses(cluster: ClusterConfig) -> dict[str, str]:

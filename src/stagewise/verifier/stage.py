@@ -211,6 +211,7 @@ class Stage:
             is_loaded=True,
             usage=workers.pool.meter.usage,
             required_worker_count=max(required_count, self._undecided_count + 1),
+            relay_count=len(workers.relays.list_usable_names()),
             download=workers.feed.get_download_blob(),
         )
 

@@ -11,6 +11,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.records import BlobId, Genesis, Pause, Record
 from stagewise.protocol.status import Applied, ChangeSettings, RunStatus
+from stagewise.relay.node import run_relay
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.entry import create_entry
 from stagewise.testing.harness.network import ShapedNetwork
@@ -40,6 +41,9 @@ class SimulatedCluster:
         names = [f"verifier-{index}" for index in range(verifier_count)]
         addresses = tuple(f"{name}:1" for name in names)
         cluster = replace(config.cluster, coordinators=("coordinator-0:1",), verifiers=addresses)
+        relay_count = config.model.stage_count * config.local.relays_per_stage
+        relay_names = [f"relay-{index}" for index in range(relay_count)]
+        cluster = replace(cluster, relays=tuple(f"{name}:1" for name in relay_names))
         self.config = replace(config, cluster=cluster)
         self.world = World(config.training.seed)
         self.workers: list[SimulatedWorker] = []
@@ -50,6 +54,7 @@ class SimulatedCluster:
         self._coordinator: Coordinator | None = None
         self._coordinator_machine = self._start_node("coordinator-0", self._run_coordinator)
         self.verifiers = [self._start_node(name, self._run_verifier) for name in names]
+        self.relays = [self._start_node(name, self._run_relay) for name in relay_names]
         genesis = create_entry(0, 0, "", Genesis(self.authority.run_id, config.model))
         on_record(genesis.decode_record())
         pause = create_entry(1, 0, genesis.hash, Pause(is_paused=True))
@@ -99,7 +104,7 @@ class SimulatedCluster:
 
     def shut_down(self) -> None:
         workers = [worker.machine for worker in self.workers]
-        machines = [self._coordinator_machine, *self.verifiers, *workers]
+        machines = [self._coordinator_machine, *self.verifiers, *self.relays, *workers]
         self.world.loop.shut_down([machine.process for machine in machines if machine.process])
 
     def _start_node(self, name: str, run_node: Callable) -> Machine:
@@ -118,3 +123,6 @@ class SimulatedCluster:
             host.process.name, self.config.model.stage_count
         )
         await run_verifier(host, self.config, host.process.name, credentials, host.local_log)
+
+    async def _run_relay(self, host: FakeHost) -> None:
+        await run_relay(host, self.config, host.process.name)

@@ -14,7 +14,16 @@ from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Message
 from stagewise.protocol.status import RunStatus
 from stagewise.protocol.trusted import Prepared
-from stagewise.protocol.worker import Admission, Audit, FetchUpload, Forward, Progress, StrikeNotice
+from stagewise.protocol.worker import (
+    Admission,
+    Audit,
+    FetchUpload,
+    Forward,
+    JoinChannel,
+    OpenChannel,
+    Progress,
+    StrikeNotice,
+)
 from stagewise.testing.history.events import (
     OPERATOR_NODE,
     DetectorLoaded,
@@ -46,11 +55,21 @@ class MessageRecorder:
         self._committed_step_count = 0
         self._results: dict[int, ResultRecorder] = {}
         """By connection ID."""
+        self._invitations: dict[bytes, TappedMessage] = {}
+        self._channels: dict[int, TappedMessage] = {}
+        """The `OpenChannel` of each connection to a relay, by token and by connection ID."""
         self._settings: tuple[int, str, str] | None = None
         write_event(ProcessStarted(node=name))
 
     def record_message(self, tapped: TappedMessage) -> None:
         key, event = (tapped.connection_id, tapped.call_id), None
+        if isinstance(tapped.message, OpenChannel):
+            self._invitations[tapped.message.token] = tapped
+        elif isinstance(tapped.message, JoinChannel) and not tapped.is_incoming:
+            self._channels[tapped.connection_id] = self._invitations[tapped.message.token]
+        session = tapped
+        if tapped.peer_name.startswith("relay"):
+            session = self._channels.get(tapped.connection_id, tapped)
         if tapped.is_incoming:
             if isinstance(tapped.message, Task | FetchUpload):
                 self._tasks[key] = tapped.message
@@ -58,11 +77,11 @@ class MessageRecorder:
                 layout = create_layout(admission.model, admission.stage_index)
                 codecs = StageCodecs(layout, admission.compression)
                 self._results[tapped.connection_id] = ResultRecorder(self._name, codecs)
-            event = self._describe_incoming(tapped.peer_name, tapped.message)
+            event = self._describe_incoming(session.peer_name, tapped.message)
         elif isinstance(tapped.message, Prepared):
             event = StepPrepared(tapped.message.stage, node=self._name)
         elif tapped.is_reply and (task := self._tasks.pop(key, None)) is not None:
-            for result in self._results[tapped.connection_id].describe_reply(task, tapped.message):
+            for result in self._results[session.connection_id].describe_reply(task, tapped.message):
                 self._write_event(result)
         if event is not None:
             self._write_event(event)

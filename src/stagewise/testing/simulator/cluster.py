@@ -18,6 +18,7 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import Genesis, Record
 from stagewise.protocol.status import Applied, EvictWorker, GetStatus, RunStatus
+from stagewise.relay.node import run_relay
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
@@ -66,6 +67,10 @@ class Cluster:
             Machine(network, f"verifier-{index}", True, self._run_verifier)
             for index in range(len(config.cluster.verifiers))
         ]
+        self.relays = [
+            Machine(network, f"relay-{index}", True, self._run_relay)
+            for index in range(len(config.cluster.relays))
+        ]
         self.stage_workers = [
             [
                 self._create_worker(scenario, index, slot)
@@ -81,7 +86,7 @@ class Cluster:
         """The run file that each node reads at its next start."""
         self._operator_request: Message | None = None
         self.workers = [machine for machines in self.stage_workers for machine in machines]
-        self.machines = [*self.trusted_machines, *self.workers]
+        self.machines = [*self.trusted_machines, *self.relays, *self.workers]
         self.operator = Machine(
             network, "operator", True, functools.partial(self._run_operator, scenario)
         )
@@ -146,6 +151,9 @@ class Cluster:
             credentials,
             host.local_log,
         )
+
+    async def _run_relay(self, host: FakeHost) -> None:
+        await run_relay(host, self.config, host.process.name)
 
     def _record_messages(self, process: Process) -> None:
         recorder = MessageRecorder(process.name, self.events.append)

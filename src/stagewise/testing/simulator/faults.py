@@ -121,22 +121,22 @@ class FaultInjector:
         """Cut the machine off from all others, or from the trusted ones only."""
         peers = self._generator.choice([self._cluster.machines, self._cluster.trusted_machines])
         others = [other.name for other in peers if other is not machine]
-        return self._block_routes([machine.name], [*others, ETCD_NAME])
+        return self.block_routes([machine.name], [*others, ETCD_NAME])
 
     def cut_one_route(self, machine: Machine) -> Heal:
         names = [other.name for other in self._cluster.trusted_machines if other is not machine]
-        return self._block_routes([machine.name], [self._generator.choice([*names, ETCD_NAME])])
+        return self.block_routes([machine.name], [self._generator.choice([*names, ETCD_NAME])])
 
     def cut_verifier_link(self, machine: Machine) -> Heal:
         """Cut the verifier off from one other verifier, or from all of them."""
         names = [other.name for other in self._cluster.verifiers if other is not machine]
         count = self._generator.choice([1, 1, len(names)])
-        return self._block_routes([machine.name], self._generator.sample(names, count))
+        return self.block_routes([machine.name], self._generator.sample(names, count))
 
     def split_cluster(self, _: Machine) -> Heal:
         names = [*(machine.name for machine in self._cluster.machines), ETCD_NAME]
         side = [name for name in names if self._generator.random() < 0.5]
-        return self._block_routes(side, [name for name in names if name not in side])
+        return self.block_routes(side, [name for name in names if name not in side])
 
     def reset_connections(self, machine: Machine) -> Heal:
         self._network.reset_connections(machine.name)
@@ -268,7 +268,7 @@ class FaultInjector:
         self._durability.note_disk_loss(machine)
         return True
 
-    def _block_routes(self, first_side: Sequence[str], second_side: Sequence[str]) -> Heal:
+    def block_routes(self, first_side: Sequence[str], second_side: Sequence[str]) -> Heal:
         """Block one direction, the other or both."""
         outgoing = [(first, second) for first in first_side for second in second_side]
         incoming = [(second, first) for first, second in outgoing]
