@@ -42,7 +42,11 @@ class ExpectWorker(Message, frozen=True):
 
 
 class CheckRelay(Message, frozen=True):
-    """Reply with `Done` once it is certain that no relay has just delayed or lost a request."""
+    """Reply with `Done` after any `RelayDelay` or close that the requests so far will cause."""
+
+
+class RelayDelay(Message, frozen=True):
+    """A notification that a fault of the relay or its links has just delayed or lost requests."""
 
 
 class BeginAttempt(Message, frozen=True):

@@ -24,6 +24,7 @@ from stagewise.protocol.relay import (
     LoadInspector,
     Observe,
     PayloadContent,
+    RelayDelay,
     Results,
     StoredPayload,
     StorePayload,
@@ -41,9 +42,11 @@ TIMER_SECONDS = 0.05
 MIN_PAUSE_SECONDS = 0.25
 """A shorter pause of this process is within the grace period of every deadline."""
 CHECK_LEAD_SECONDS = 1.0
-"""A delay that ended this long before a `CheckRelay` arrived can still have caused it."""
+"""A channel that closed this long before a `CheckRelay` arrived can still have caused it."""
 PING_TIMEOUT_SECONDS = 8.0
 """A ping waits behind the channel's transfers in both directions."""
+MAX_ROUND_TRIP_SECONDS = 0.5
+"""If no worker sends a byte this long after a ping, the relay's own link is at fault."""
 MAX_CLOSE_TIME_COUNT = 4096
 
 
@@ -63,13 +66,12 @@ class RelaySession:
         self._identity = identity
         self._connection = connection
         self._timeout_seconds = timeout_seconds
-        self._peers = RelayPeers(host, timeout_seconds)
+        self._peers = RelayPeers(host, timeout_seconds, self._report_delay)
         self._attempts: dict[AttemptId, RelayAttempt] = {}
         self._expected: dict[bytes, ExpectWorker] = {}
         self._close_times = deque[float](maxlen=MAX_CLOSE_TIME_COUNT)
         self._channels: dict[bytes, tuple[Channel, RateRecorder]] = {}
         self._tick_time = asyncio.get_running_loop().time()
-        self._last_pause_time = -math.inf
         connection.handler = self._handle_verifier
 
     async def run(self) -> None:
@@ -174,10 +176,13 @@ class RelaySession:
             return (await self._connection.call(request, PayloadContent)).content
         return content
 
+    def _report_delay(self) -> None:
+        self._connection.notify(RelayDelay())
+
     def _detect_pause(self) -> None:
         previous_time, self._tick_time = self._tick_time, asyncio.get_running_loop().time()
         if self._tick_time > previous_time + MIN_PAUSE_SECONDS:
-            self._last_pause_time = self._tick_time
+            self._report_delay()
 
     async def _check_health(self) -> None:
         self._detect_pause()
@@ -188,9 +193,8 @@ class RelaySession:
         has_reached_workers = await self._ping_workers(closed_count)
         if fetches:
             await asyncio.wait(fetches)
-        is_delayed = max(self._last_pause_time, self._peers.last_delay_time) > start_time
-        if is_delayed or not has_reached_workers or any(item.has_failed for item in stores):
-            raise RelayError(f"{self._name} has delayed or lost requests")
+        if not has_reached_workers or any(item.has_failed for item in stores):
+            self._report_delay()
 
     async def _ping_workers(self, closed_count: int) -> bool:
         """Return whether half answer, counting `closed_count` more. End a session without them."""
@@ -201,12 +205,16 @@ class RelaySession:
             if not item.is_closed
         ]
         timeout_seconds = max(PING_TIMEOUT_SECONDS, self._timeout_seconds)
-        for _ in range(math.ceil(timeout_seconds / TIMER_SECONDS)):
+        byte_count = sum(item.received_byte_count for item in connections)
+        for tick_count in range(math.ceil(timeout_seconds / TIMER_SECONDS)):
             answer_count = sum(ping.done() and not ping.exception() for ping in pings)
             if 2 * answer_count >= len(pings) + closed_count:
                 return True
             if all(ping.done() for ping in pings):
                 return False
+            is_silent = byte_count == sum(item.received_byte_count for item in connections)
+            if is_silent and tick_count * TIMER_SECONDS > MAX_ROUND_TRIP_SECONDS:
+                self._report_delay()
             await asyncio.sleep(TIMER_SECONDS)
         if 2 * answer_count < len(pings):
             self._connection.close("it cannot reach most of its workers")

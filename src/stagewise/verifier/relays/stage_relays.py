@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
@@ -16,6 +17,7 @@ from stagewise.protocol.relay import (
     EndAttempt,
     FetchPayload,
     PayloadContent,
+    RelayDelay,
 )
 from stagewise.protocol.worker import CloseChannel, JoinChannel
 from stagewise.relay.store import RelayError
@@ -36,6 +38,8 @@ MIN_CHANNEL_FRACTION = 2 / 3
 """A hostile third of the workers is then under half of a relay's, and cannot make it look lost."""
 MIN_BACKOFF_ATTEMPTS, MAX_BACKOFF_ATTEMPTS = 4, 256
 """A lost relay stays unused, twice as long each time, until it has lasted the longest backoff."""
+EXCUSE_SECONDS = 1.0
+"""For this long after a fault of a relay, late replies still arrive."""
 
 
 class StageRelays:
@@ -52,6 +56,8 @@ class StageRelays:
         self._backoffs: dict[str, range] = {}
         """By name, the attempt numbers of the relay's last backoff."""
         self._tasks: dict[asyncio.Task[None], None] = {}
+        self._excuse_end_time = -math.inf
+        self._unchecked_blames: list[Callable[[], object]] = []
         pool.confirm_blame = self._confirm_blame
 
     def add_relay(self, connection: Connection, address: str) -> None:
@@ -94,6 +100,8 @@ class StageRelays:
 
     def end_attempt(self, attempt: AttemptId) -> None:
         payloads = self._attempts.pop(attempt)
+        if payloads.error is not None:
+            self._excuse_workers()
         payloads.store.close()
         self._share_sizes = payloads.share_sizes or self._share_sizes
         for relay in payloads.relays.values():
@@ -117,6 +125,8 @@ class StageRelays:
             return self.fetch_payload(message)
         if isinstance(message, JoinChannel | CloseChannel):
             relay.add_event(message)
+        elif isinstance(message, RelayDelay):
+            self._excuse_workers()
         else:
             refuse_message(message)
         return None
@@ -129,23 +139,36 @@ class StageRelays:
         for payloads in users:
             payloads.record_loss(cause)
         if users:
+            self._excuse_workers()
             number, last = self._pool.detector.attempt_number, self._backoffs.get(relay.name)
             count = MIN_BACKOFF_ATTEMPTS
             if last is not None and number < last.stop + MAX_BACKOFF_ATTEMPTS:
                 count = min(2 * len(last), MAX_BACKOFF_ATTEMPTS)
             self._backoffs[relay.name] = range(number, number + count)
 
-    def _confirm_blame(self, add_failure: Callable[[], object]) -> None:
-        """A worker looks late or faulty before the loss of a relay shows, so ask the relays."""
-        attempts = list(self._attempts.values())
-        if any(item.relays or item.store.fetches or item.error for item in attempts):
-            self._start_task(self._check_relays(attempts, add_failure))
-        else:
-            add_failure()
+    def _excuse_workers(self) -> None:
+        def clear_delays() -> None:
+            for link in self._pool.links.values():
+                link.timing.delay_seconds = 0.0
 
-    async def _check_relays(
-        self, attempts: list[AttemptPayloads], add_failure: Callable[[], object]
-    ) -> None:
+        loop = asyncio.get_running_loop()
+        self._excuse_end_time = loop.time() + EXCUSE_SECONDS
+        loop.call_at(self._excuse_end_time, clear_delays)
+
+    def _confirm_blame(self, blame: Callable[[], object]) -> None:
+        """A worker looks late or faulty before the loss of a relay shows, so ask the relays."""
+        attempts, now = list(self._attempts.values()), asyncio.get_running_loop().time()
+        if now <= self._excuse_end_time:
+            return
+        if not any(item.relays or item.store.fetches or item.error for item in attempts):
+            blame()
+            return
+        if not self._unchecked_blames:
+            self._start_task(self._check_relays(attempts, now))
+        self._unchecked_blames.append(blame)
+
+    async def _check_relays(self, attempts: list[AttemptPayloads], start_time: float) -> None:
+        blames, self._unchecked_blames = self._unchecked_blames, []
         relays = dict.fromkeys(relay for item in attempts for relay in item.relays.values())
         checks = [relay.connection.call(CheckRelay(), Done) for relay in relays]
         if fetches := [task for item in attempts for task in item.store.fetches.values()]:
@@ -155,8 +178,10 @@ class StageRelays:
                 await check
         except (RequestError, ConnectionError):
             return
-        if not any(item.error or item.store.has_failed for item in attempts):
-            add_failure()
+        is_lost = any(item.error or item.store.has_failed for item in self._attempts.values())
+        if start_time > self._excuse_end_time and not is_lost:
+            for blame in blames:
+                blame()
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._tasks[task := asyncio.create_task(coroutine)] = None

@@ -126,14 +126,16 @@ class Deadlines:
         detector, worker_id = self._pool.detector, link.worker_id
         was_verified = detector.get_record(worker_id).is_verified
         self._pool.deactivate_link(link)
-        record = detector.get_record(worker_id)
+        request, records = link.pending[0], list[object]()
 
         def report_pause(delay_seconds: float) -> bool:
-            return (
-                delay_seconds <= self._timeout_seconds
-                and detector.get_record(worker_id) == record
-                and detector.apply_event(worker_id, Outcome.PAUSE)
-            )
+            if delay_seconds > self._timeout_seconds:
+                return False
+            if not records:  # The failure is not confirmed yet.
+                self._pool.confirm_blame(lambda: records and report_pause(delay_seconds))
+            is_current = detector.get_record(worker_id) in records
+            return is_current and detector.apply_event(worker_id, Outcome.PAUSE)
 
         if was_verified:
-            link.pending[0].report_pause = report_pause
+            self._pool.confirm_blame(lambda: records.append(detector.get_record(worker_id)))
+            request.report_pause = report_pause
