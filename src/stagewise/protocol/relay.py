@@ -72,6 +72,14 @@ class CallWorker(Message, frozen=True):
     max_reply_bytes: int
 
 
+class HoldRequest(Message, frozen=True):
+    """A notification that a `CallWorker` has begun or ended a long wait for its operands."""
+
+    token: bytes
+    number: int
+    is_held: bool
+
+
 class Results(Message, frozen=True):
     """A decoded `Tensors`. If `error` is set, that was malformed, and the lists are empty."""
 

@@ -1,6 +1,8 @@
 """A relay's end of its connection to one worker."""
 
 import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.protocol.base import Done, Failure, Message, RequestError
@@ -19,6 +21,9 @@ from stagewise.relay.results import decode_results, select_hand_off_host
 from stagewise.relay.store import PayloadStore, find_references
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
+
+MIN_HOLD_SECONDS = 0.1
+"""A shorter wait is within the grace period of every deadline."""
 
 _REPLY_TYPES: dict[type[Message], type[Tensors | Digests | Done]] = {
     Forward: Tensors,
@@ -58,13 +63,15 @@ class Channel:
         number: int,
         request: RelayedRequest,
         max_reply_bytes: int,
+        set_held: Callable[[bool], None],
     ) -> Results | Digests | Done | Failure:
         """Raise `RelayError` if an operand is lost. Other failures are returned."""
         store.start_fetches(find_references(request))
-        async with self._send_lock:
-            resolved: Message = await store.resolve_references(request)
-            self.connection.notify(BeginRequest(number))
-            call = self.connection.call(resolved, _REPLY_TYPES[type(request)], max_reply_bytes)
+        with _report_long_wait(set_held):
+            async with self._send_lock:
+                resolved: Message = await store.resolve_references(request)
+        self.connection.notify(BeginRequest(number))
+        call = self.connection.call(resolved, _REPLY_TYPES[type(request)], max_reply_bytes)
         try:
             reply = await call
         except RequestError as error:
@@ -76,3 +83,14 @@ class Channel:
         assert isinstance(resolved, Forward | Backward)
         host = select_hand_off_host(self._host, codecs)
         return await host.run_blocking(decode_results, codecs, resolved, reply)
+
+
+@contextlib.contextmanager
+def _report_long_wait(set_held: Callable[[bool], None]) -> Iterator[None]:
+    def begin_hold() -> None:
+        set_held(True)
+        stack.callback(set_held, False)
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(asyncio.get_running_loop().call_later(MIN_HOLD_SECONDS, begin_hold).cancel)
+        yield

@@ -20,6 +20,7 @@ from stagewise.protocol.relay import (
     EndAttempt,
     ExpectWorker,
     FetchPayload,
+    HoldRequest,
     JoinRelay,
     LoadInspector,
     Observe,
@@ -158,8 +159,12 @@ class RelaySession:
         if call.token not in self._channels:
             return WorkerReply(Failure("disconnected", "the channel has closed"), [])
         channel, recorder = self._channels[call.token]
+
+        def set_held(is_held: bool) -> None:
+            self._connection.notify(HoldRequest(call.token, call.number, is_held))
+
         reply = await channel.call_worker(
-            attempt.codecs, attempt.store, call.number, request, call.max_reply_bytes
+            attempt.codecs, attempt.store, call.number, request, call.max_reply_bytes, set_held
         )
         if isinstance(reply, Results) and isinstance(request, Forward | Backward):
             reply = attempt.store_results(request, reply)

@@ -46,6 +46,9 @@ class RelayLossSimulation(RelaySimulation):
                 self.world.loop.fail(ViolationError("P9", f"worker {worker_id} gets {event}"))
             return apply_event(detector, worker_id, event)
 
+        for machine in self.cluster.machines:  # Otherwise outliers of delays make workers late.
+            machine.compute_seconds /= 10
+            self.cluster.network.latency_seconds[machine.name] /= 10
         self.start_machines()
         await self.require_commits(1)
         with mock.patch.object(StageDetector, "apply_event", check_event):

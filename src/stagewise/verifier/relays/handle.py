@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from stagewise.protocol.base import Done, Message
-from stagewise.protocol.relay import ExpectWorker
+from stagewise.protocol.relay import ExpectWorker, HoldRequest
 from stagewise.protocol.worker import CloseChannel, JoinChannel, OpenChannel
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
@@ -27,7 +27,7 @@ class RelayHandle:
         self._address = address
         self._events: dict[bytes, asyncio.Queue[Message]] = {}
 
-    def add_event(self, event: JoinChannel | CloseChannel) -> None:
+    def add_event(self, event: JoinChannel | HoldRequest | CloseChannel) -> None:
         if event.token in self._events:
             self._events[event.token].put_nowait(event)
 
@@ -60,4 +60,5 @@ class RelayHandle:
         async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
             await events.get()
         self.tokens[link] = token
-        await events.get()
+        while isinstance(event := await events.get(), HoldRequest):
+            link.set_held(event.number, event.is_held)

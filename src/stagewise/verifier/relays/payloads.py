@@ -85,7 +85,7 @@ class AttemptPayloads:
         return await self._wait_for_relay(relay, relay.connection.call(request, reply_type))
 
     def route_request(
-        self, link: WorkerLink, request: Message, max_reply_bytes: int
+        self, link: WorkerLink, number: int, request: Message, max_reply_bytes: int
     ) -> asyncio.Future[Any] | None:
         """The `Route` of this attempt's tasks. A relayed `Tensors` returns as `Results`."""
         if not isinstance(request, Forward | Backward | TakeOver | Audit):
@@ -95,10 +95,11 @@ class AttemptPayloads:
         relay = self._select_relay(link, request)
         if relay is None and next(find_references(request), None) is None:
             return None
-        link.connection.notify(ExpectRequest(number := next(link.request_numbers)))
+        link.connection.notify(ExpectRequest(number))
         if relay is None:
             channel = Channel(self._host, link.connection)
-            arguments = self._codecs, self.store, number, request, max_reply_bytes
+            set_held = functools.partial(link.set_held, number)
+            arguments = self._codecs, self.store, number, request, max_reply_bytes, set_held
             get_reply: Callable[[], Any] = functools.partial(channel.call_worker, *arguments)
         else:
             call = CallWorker(relay.tokens[link], number, request, max_reply_bytes)

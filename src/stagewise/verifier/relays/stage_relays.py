@@ -16,6 +16,7 @@ from stagewise.protocol.relay import (
     CheckRelay,
     EndAttempt,
     FetchPayload,
+    HoldRequest,
     PayloadContent,
     RelayDelay,
 )
@@ -123,7 +124,7 @@ class StageRelays:
     def _handle_message(self, relay: RelayHandle, message: Message) -> Awaitable[Message] | None:
         if isinstance(message, FetchPayload):
             return self.fetch_payload(message)
-        if isinstance(message, JoinChannel | CloseChannel):
+        if isinstance(message, JoinChannel | HoldRequest | CloseChannel):
             relay.add_event(message)
         elif isinstance(message, RelayDelay):
             self._excuse_workers()

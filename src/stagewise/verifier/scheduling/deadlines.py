@@ -43,7 +43,7 @@ class Deadlines:
         while True:
             await asyncio.sleep(TIMER_SECONDS)
             for link in list(self._pool.links.values()):
-                if link.pending:
+                if link.pending and not link.pending[0].is_held:
                     link.waited_seconds += TIMER_SECONDS
                     if link.predict_delay() > MIN_DELAY_SUM_SECONDS:
                         self._check_delay_sum(link)

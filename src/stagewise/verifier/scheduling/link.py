@@ -41,8 +41,8 @@ class Queue(enum.IntEnum):
     """Also has the probes and link samples, which must not delay an audit that is already drawn."""
 
 
-Route = Callable[["WorkerLink", Message, int], asyncio.Future[Any] | None]
-"""Sends a request through a relay, given the limit of its reply's size, or returns None."""
+Route = Callable[["WorkerLink", int, Message, int], asyncio.Future[Any] | None]
+"""Sends a request through a relay, given its number and `max_reply_bytes`, or returns None."""
 PACED_RESOURCES = {
     Queue.WEIGHTS: (Resource.DOWNLINK,),
     Queue.GRADIENTS: (Resource.DEVICE,),
@@ -64,7 +64,10 @@ class Request:
     has_deadline: bool
     result: asyncio.Future[Any]
     route: Route | None = None
+    number: int = 0
     is_relayed: bool = False
+    is_held: bool = False
+    """It waits for its operands at a trusted node, so its deadline has not begun."""
     finished_call: asyncio.Future[Any] | None = None
     send_time: float = 0.0
     load: Load = field(default_factory=Load)
@@ -111,8 +114,7 @@ class WorkerLink:
         """The value of `Origin.strike_count` for the next request."""
         self.on_task_error = lambda: None
         self.on_reply: Callable[[WorkerLink, Request, int, float], None] = lambda *_: None
-        self.request_numbers = count()
-        """For `ExpectRequest`."""
+        self._request_numbers = count()
         self.pending: deque[Request] = deque()
         """The requests that were sent, oldest first."""
         self.waited_seconds = 0.0
@@ -192,6 +194,13 @@ class WorkerLink:
             self._enqueue_request(request)
         return result
 
+    def set_held(self, number: int, is_held: bool) -> None:
+        for index, request in enumerate(self.pending):
+            if request.number == number:
+                request.is_held = is_held
+                if index == 0:
+                    self._restart_timers()
+
     def abandon_requests(self) -> None:
         """Resolve every request with a deadline to None."""
         for request in self.pending:
@@ -253,7 +262,9 @@ class WorkerLink:
         self._pacer.add_load(request.load, request.send_time)
         self.pending.append(request)
         max_reply_bytes = MAX_REPLY_SIZE_RATIO * request.cost.reply_size + REPLY_OVERHEAD_BYTES
-        call = request.route(self, request.message, max_reply_bytes) if request.route else None
+        request.number, call = next(self._request_numbers), None
+        if request.route is not None:
+            call = request.route(self, request.number, request.message, max_reply_bytes)
         request.is_relayed = call is not None
         call = call or self.connection.call(request.message, request.reply_type, max_reply_bytes)
         call.add_done_callback(lambda call: self._order_reply(request, call))
