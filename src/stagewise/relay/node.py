@@ -67,8 +67,7 @@ class _Relay:
                 return admission.owner
             logger.info("serving stage %d for %s", self._identity.stage_index, verifier)
             self._logged_errors.clear()
-            start_heartbeat(connection, admission.timeout_seconds)
-            await self._session.run()
+            await self._session.run(admission.timeout_seconds)
             logger.info("the connection to %s closed: %s", verifier, connection.close_reason)
         except (ConnectionError, TimeoutError, RequestError) as error:
             if self._logged_errors.get(verifier) != (cause := str(error) or "it does not answer"):

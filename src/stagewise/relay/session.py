@@ -37,11 +37,10 @@ from stagewise.relay.channel import Channel, RateRecorder
 from stagewise.relay.peers import RelayPeers
 from stagewise.relay.store import RelayError
 from stagewise.transport.connection import MAX_UNSOLICITED_FRAME_BYTES, Connection, refuse_message
+from stagewise.transport.heartbeat import start_heartbeat
 from stagewise.transport.host import Host
 
 TIMER_SECONDS = 0.05
-MIN_PAUSE_SECONDS = 0.25
-"""A shorter pause of this process is within the grace period of every deadline."""
 CHECK_LEAD_SECONDS = 1.0
 """A channel that closed this long before a `CheckRelay` arrived can still have caused it."""
 PING_TIMEOUT_SECONDS = 8.0
@@ -72,14 +71,12 @@ class RelaySession:
         self._expected: dict[bytes, ExpectWorker] = {}
         self._close_times = deque[float](maxlen=MAX_CLOSE_TIME_COUNT)
         self._channels: dict[bytes, tuple[Channel, RateRecorder]] = {}
-        self._tick_time = asyncio.get_running_loop().time()
         connection.handler = self._handle_verifier
 
-    async def run(self) -> None:
+    async def run(self, timeout_seconds: float) -> None:
         """Return once the connection has closed."""
-        while not self._connection.is_closed:
-            await asyncio.sleep(TIMER_SECONDS)
-            self._detect_pause()
+        start_heartbeat(self._connection, timeout_seconds, self._report_delay)
+        await asyncio.shield(self._connection.closed)
 
     def close(self) -> None:
         self._connection.close("the relay has left")
@@ -184,14 +181,8 @@ class RelaySession:
     def _report_delay(self) -> None:
         self._connection.notify(RelayDelay())
 
-    def _detect_pause(self) -> None:
-        previous_time, self._tick_time = self._tick_time, asyncio.get_running_loop().time()
-        if self._tick_time > previous_time + MIN_PAUSE_SECONDS:
-            self._report_delay()
-
     async def _check_health(self) -> None:
-        self._detect_pause()
-        start_time = self._tick_time - CHECK_LEAD_SECONDS
+        start_time = asyncio.get_running_loop().time() - CHECK_LEAD_SECONDS
         stores = [item.store for item in self._attempts.values()]
         fetches = [task for store in stores for task in store.fetches.values()]
         closed_count = sum(time > start_time for time in self._close_times)

@@ -68,7 +68,8 @@ class StageRelays:
         self._relays[relay.name] = relay
         connection.handler = functools.partial(self._handle_message, relay)
         connection.closed.add_done_callback(lambda _: self._remove_relay(relay))
-        start_heartbeat(connection, self._config.cluster.failover_seconds)
+        on_silence = functools.partial(self._record_delay, relay)
+        start_heartbeat(connection, self._config.cluster.failover_seconds, on_silence)
         for link in self._pool.links.values():
             self._start_task(relay.maintain_channel(link))
 
@@ -127,7 +128,7 @@ class StageRelays:
         if isinstance(message, JoinChannel | HoldRequest | CloseChannel):
             relay.add_event(message)
         elif isinstance(message, RelayDelay):
-            self._excuse_workers()
+            self._record_delay(relay)
         else:
             refuse_message(message)
         return None
@@ -146,6 +147,10 @@ class StageRelays:
             if last is not None and number < last.stop + MAX_BACKOFF_ATTEMPTS:
                 count = min(2 * len(last), MAX_BACKOFF_ATTEMPTS)
             self._backoffs[relay.name] = range(number, number + count)
+
+    def _record_delay(self, relay: RelayHandle) -> None:
+        if any(relay in item.relays.values() for item in self._attempts.values()):
+            self._excuse_workers()
 
     def _excuse_workers(self) -> None:
         def clear_delays() -> None:
