@@ -41,12 +41,8 @@ class ExpectWorker(Message, frozen=True):
     max_pause_seconds: float
 
 
-class CheckRelay(Message, frozen=True):
-    """Reply with `Done` after any `RelayDelay` or close that the requests so far will cause."""
-
-
 class RelayDelay(Message, frozen=True):
-    """A notification that a fault of the relay or its links has just delayed or lost requests."""
+    """A notification that the relay hears nothing from its workers, or from its verifier."""
 
 
 class BeginAttempt(Message, frozen=True):

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable
 
 from stagewise.protocol.relay import FetchPayload, PayloadContent
 from stagewise.transport.connection import Connection
@@ -18,13 +17,11 @@ RETRY_SECONDS = 5.0
 class RelayPeers:
     """Only the first dial of a peer delays a fetch. After a failure, dials run beside them."""
 
-    def __init__(self, host: Host, timeout_seconds: float, on_delay: Callable[[], None]) -> None:
-        """`on_delay` is called when a fetch has waited for an unreachable peer."""
+    def __init__(self, host: Host, timeout_seconds: float) -> None:
         self._host = host
         self._timeout_seconds = timeout_seconds
         self._dials: dict[tuple[str, str], asyncio.Task[Connection | None]] = {}
         self._failure_times: dict[tuple[str, str], float] = {}
-        self._on_delay = on_delay
 
     async def fetch_content(self, request: FetchPayload) -> bytes | None:
         """Return None if the peer is unreachable."""
@@ -41,7 +38,6 @@ class RelayPeers:
                 return (await connection.call(request, PayloadContent)).content
         except ConnectionError as error:
             self._record_failure(key, error)
-        self._on_delay()
         return None
 
     def close(self) -> None:

@@ -2,21 +2,18 @@
 
 import asyncio
 import functools
-import math
-from collections import deque
 from collections.abc import Awaitable
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.model.layout import create_layout
-from stagewise.protocol.base import Done, Failure, Message, RequestError
+from stagewise.protocol.base import Failure, Message, RequestError
 from stagewise.protocol.framing import MAX_FRAME_BYTES
 from stagewise.protocol.payloads import PayloadReference
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.relay import (
     BeginAttempt,
     CallWorker,
-    CheckRelay,
     EndAttempt,
     ExpectWorker,
     FetchPayload,
@@ -31,23 +28,18 @@ from stagewise.protocol.relay import (
     StorePayload,
     WorkerReply,
 )
-from stagewise.protocol.worker import Backward, CloseChannel, Forward, JoinChannel, PingChannel
+from stagewise.protocol.worker import Backward, CloseChannel, Forward, JoinChannel
 from stagewise.relay.attempt import RelayAttempt
 from stagewise.relay.channel import Channel, RateRecorder
 from stagewise.relay.peers import RelayPeers
 from stagewise.relay.store import RelayError
-from stagewise.transport.connection import MAX_UNSOLICITED_FRAME_BYTES, Connection, refuse_message
+from stagewise.relay.watchdog import ChannelWatchdog
+from stagewise.transport.connection import Connection, refuse_message
 from stagewise.transport.heartbeat import start_heartbeat
 from stagewise.transport.host import Host
 
-TIMER_SECONDS = 0.05
-CHECK_LEAD_SECONDS = 1.0
-"""A channel that closed this long before a `CheckRelay` arrived can still have caused it."""
-PING_TIMEOUT_SECONDS = 8.0
-"""A ping waits behind the channel's transfers in both directions."""
-MAX_ROUND_TRIP_SECONDS = 0.5
-"""If no worker sends a byte this long after a ping, the relay's own link is at fault."""
-MAX_CLOSE_TIME_COUNT = 4096
+MIN_CUT_OFF_SECONDS = 8.0
+"""A session ends after this much silence of all workers, or after its timeout if that is longer."""
 
 
 class RelaySession:
@@ -66,17 +58,21 @@ class RelaySession:
         self._identity = identity
         self._connection = connection
         self._timeout_seconds = timeout_seconds
-        self._peers = RelayPeers(host, timeout_seconds, self._report_delay)
+        self._peers = RelayPeers(host, timeout_seconds)
         self._attempts: dict[AttemptId, RelayAttempt] = {}
         self._expected: dict[bytes, ExpectWorker] = {}
-        self._close_times = deque[float](maxlen=MAX_CLOSE_TIME_COUNT)
+        self._watchdog = ChannelWatchdog(self._handle_silence)
         self._channels: dict[bytes, tuple[Channel, RateRecorder]] = {}
         connection.handler = self._handle_verifier
 
     async def run(self, timeout_seconds: float) -> None:
         """Return once the connection has closed."""
         start_heartbeat(self._connection, timeout_seconds, self._report_delay)
-        await asyncio.shield(self._connection.closed)
+        task = asyncio.create_task(self._watchdog.watch_channels(lambda: bool(self._attempts)))
+        try:
+            await asyncio.shield(self._connection.closed)
+        finally:
+            task.cancel()
 
     def close(self) -> None:
         self._connection.close("the relay has left")
@@ -101,6 +97,7 @@ class RelaySession:
             connection.set_pacing_rate(request.download_rate)
         connection.closed.add_done_callback(lambda _: self._report_close(token))
         self._channels[token] = Channel(self._host, connection), recorder
+        self._watchdog.add_connection(connection)
         self._connection.notify(request)
 
     def _handle_verifier(self, message: Message) -> Message | Awaitable[Message | None] | None:
@@ -115,8 +112,6 @@ class RelaySession:
                 return self._store_payload(message)
             case LoadInspector():
                 return self._get_attempt(message.attempt).load_inspector(message)
-            case CheckRelay():
-                return self._check_health()
             case BeginAttempt():
                 self._begin_attempt(message)
             case EndAttempt():
@@ -143,7 +138,6 @@ class RelaySession:
 
     def _report_close(self, token: bytes) -> None:
         if token in self._channels:
-            self._close_times.append(asyncio.get_running_loop().time())
             self._connection.notify(CloseChannel(token))
 
     def _close_channel(self, token: bytes) -> None:
@@ -181,40 +175,10 @@ class RelaySession:
     def _report_delay(self) -> None:
         self._connection.notify(RelayDelay())
 
-    async def _check_health(self) -> None:
-        start_time = asyncio.get_running_loop().time() - CHECK_LEAD_SECONDS
-        stores = [item.store for item in self._attempts.values()]
-        fetches = [task for store in stores for task in store.fetches.values()]
-        closed_count = sum(time > start_time for time in self._close_times)
-        has_reached_workers = await self._ping_workers(closed_count)
-        if fetches:
-            await asyncio.wait(fetches)
-        if not has_reached_workers or any(item.has_failed for item in stores):
-            self._report_delay()
-
-    async def _ping_workers(self, closed_count: int) -> bool:
-        """Return whether half answer, counting `closed_count` more. End a session without them."""
-        connections = [channel.connection for channel, _ in self._channels.values()]
-        pings = [
-            item.call(PingChannel(), Done, MAX_UNSOLICITED_FRAME_BYTES)
-            for item in connections
-            if not item.is_closed
-        ]
-        timeout_seconds = max(PING_TIMEOUT_SECONDS, self._timeout_seconds)
-        byte_count = sum(item.received_byte_count for item in connections)
-        for tick_count in range(math.ceil(timeout_seconds / TIMER_SECONDS)):
-            answer_count = sum(ping.done() and not ping.exception() for ping in pings)
-            if 2 * answer_count >= len(pings) + closed_count:
-                return True
-            if all(ping.done() for ping in pings):
-                return False
-            is_silent = byte_count == sum(item.received_byte_count for item in connections)
-            if is_silent and tick_count * TIMER_SECONDS > MAX_ROUND_TRIP_SECONDS:
-                self._report_delay()
-            await asyncio.sleep(TIMER_SECONDS)
-        if 2 * answer_count < len(pings):
-            self._connection.close("it cannot reach most of its workers")
-        return False
+    def _handle_silence(self, seconds: float) -> None:
+        self._report_delay()
+        if seconds >= max(MIN_CUT_OFF_SECONDS, self._timeout_seconds):
+            self._connection.close(f"no worker has answered for {seconds:.0f} s")
 
 
 @functools.lru_cache(maxsize=1)

@@ -36,7 +36,6 @@ class PayloadStore:
         self.fetches: dict[bytes, asyncio.Task[None]] = {}
         """Those in progress."""
         self.error: str | None = None
-        self.has_failed = False
         self._fetch_content = fetch_content
 
     async def resolve_references(self, value: Value) -> Value:
@@ -70,7 +69,6 @@ class PayloadStore:
             self.contents[reference.digest] = await self._fetch_content(reference)
         except (RequestError, OSError) as error:
             self.error = self.error or f"a hand-off on {reference.relay_name} is lost: {error}"
-            self.has_failed = True
         finally:
             del self.fetches[reference.digest]
 

@@ -14,7 +14,7 @@ from stagewise.testing.simulator.scenario import Scenario
 from stagewise.testing.simulator.simulation import Simulation
 from stagewise.testing.simulator.world import ViolationError
 
-RELAY_FAULT_COUNT = 2
+RELAY_FAULT_COUNT = 3
 RELAY_LABELS = (
     *("BeginAttempt", "StorePayload", "LoadInspector", "CallWorker", "BeginRequest", "Audit"),
     *("Tensors", "WorkerReply", "FetchPayload", "PayloadContent", "Observe", "Prepare"),
@@ -74,10 +74,8 @@ class RelayLossSimulation(RelaySimulation):
         ]
         max_refusal_count = self._counts["Refusal"] + self._get_depth()
         victim = generator.choice(self.cluster.relays)
-        heal = await self._inject_fault(fault := generator.choice(faults), RELAY_LABELS, victim)
-        # The loss of workers' packets for about one round trip does not show whose link failed.
-        min_seconds = 1.0 if fault in (self.cut_off_workers, injector.isolate_machine) else 0.3
-        if seconds := generator.choice([0, 0, min_seconds, 1.5, 3.0]):
+        heal = await self._inject_fault(generator.choice(faults), RELAY_LABELS, victim)
+        if seconds := generator.choice([0, 0, 0.3, 1.5, 3.0]):
             await asyncio.sleep(seconds)
         else:
             await self.require_commits(2)

@@ -4,16 +4,15 @@ import asyncio
 import functools
 import logging
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
 from stagewise.config import RunConfig
-from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.relay import (
     BeginAttempt,
-    CheckRelay,
     EndAttempt,
     FetchPayload,
     HoldRequest,
@@ -24,7 +23,7 @@ from stagewise.protocol.worker import CloseChannel, JoinChannel
 from stagewise.relay.store import RelayError
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.transport.connection import Connection, refuse_message
-from stagewise.transport.heartbeat import start_heartbeat
+from stagewise.transport.heartbeat import MAX_SILENT_TICKS, SHORT_TICK_SECONDS, start_heartbeat
 from stagewise.transport.host import Host
 from stagewise.verifier.relays.assignment import assign_relays
 from stagewise.verifier.relays.handle import RelayHandle
@@ -40,7 +39,9 @@ MIN_CHANNEL_FRACTION = 2 / 3
 MIN_BACKOFF_ATTEMPTS, MAX_BACKOFF_ATTEMPTS = 4, 256
 """A lost relay stays unused, twice as long each time, until it has lasted the longest backoff."""
 EXCUSE_SECONDS = 1.0
-"""For this long after a fault of a relay, late replies still arrive."""
+"""Late replies arrive for this long after a relay's fault, plus its duration, as TCP backs off."""
+BLAME_DELAY_SECONDS = 2 * MAX_SILENT_TICKS * SHORT_TICK_SECONDS
+"""A worker can look late or faulty this long before the fault of a relay shows."""
 
 
 class StageRelays:
@@ -57,8 +58,8 @@ class StageRelays:
         self._backoffs: dict[str, range] = {}
         """By name, the attempt numbers of the relay's last backoff."""
         self._tasks: dict[asyncio.Task[None], None] = {}
-        self._excuse_end_time = -math.inf
-        self._unchecked_blames: list[Callable[[], object]] = []
+        self._excuse_start_time = self._excuse_end_time = -math.inf
+        self._delayed_blames = deque[Callable[[], object]]()
         pool.confirm_blame = self._confirm_blame
 
     def add_relay(self, connection: Connection, address: str) -> None:
@@ -149,7 +150,8 @@ class StageRelays:
             self._backoffs[relay.name] = range(number, number + count)
 
     def _record_delay(self, relay: RelayHandle) -> None:
-        if any(relay in item.relays.values() for item in self._attempts.values()):
+        attempts = self._attempts.values()
+        if self._delayed_blames or any(relay in item.relays.values() for item in attempts):
             self._excuse_workers()
 
     def _excuse_workers(self) -> None:
@@ -158,36 +160,26 @@ class StageRelays:
                 link.timing.delay_seconds = 0.0
 
         loop = asyncio.get_running_loop()
-        self._excuse_end_time = loop.time() + EXCUSE_SECONDS
+        if (now := loop.time()) > self._excuse_end_time:
+            self._excuse_start_time = now
+        seconds = min(now - self._excuse_start_time, self._config.cluster.failover_seconds)
+        self._excuse_end_time = now + seconds + EXCUSE_SECONDS
         loop.call_at(self._excuse_end_time, clear_delays)
 
     def _confirm_blame(self, blame: Callable[[], object]) -> None:
-        """A worker looks late or faulty before the loss of a relay shows, so ask the relays."""
-        attempts, now = list(self._attempts.values()), asyncio.get_running_loop().time()
-        if now <= self._excuse_end_time:
-            return
-        if not any(item.relays or item.store.fetches or item.error for item in attempts):
-            blame()
-            return
-        if not self._unchecked_blames:
-            self._start_task(self._check_relays(attempts, now))
-        self._unchecked_blames.append(blame)
+        def apply_blame() -> None:
+            is_lost = any(item.error for item in self._attempts.values())
+            oldest = self._delayed_blames.popleft()
+            if start_time > self._excuse_end_time and not is_lost:
+                oldest()
 
-    async def _check_relays(self, attempts: list[AttemptPayloads], start_time: float) -> None:
-        blames, self._unchecked_blames = self._unchecked_blames, []
-        relays = dict.fromkeys(relay for item in attempts for relay in item.relays.values())
-        checks = [relay.connection.call(CheckRelay(), Done) for relay in relays]
-        if fetches := [task for item in attempts for task in item.store.fetches.values()]:
-            await asyncio.wait(fetches)
-        try:
-            for check in checks:
-                await check
-        except (RequestError, ConnectionError):
-            return
-        is_lost = any(item.error or item.store.has_failed for item in self._attempts.values())
-        if start_time > self._excuse_end_time and not is_lost:
-            for blame in blames:
-                blame()
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        self._delayed_blames.append(blame)
+        if len(self._delayed_blames) > 1 or any(item.relays for item in self._attempts.values()):
+            loop.call_later(BLAME_DELAY_SECONDS, apply_blame)
+        else:
+            apply_blame()
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._tasks[task := asyncio.create_task(coroutine)] = None
