@@ -72,8 +72,10 @@ class RelayChannels:
                     task.cancel()
             case PingChannel():
                 pass
-            case _ if self._order:
+            case _ if self._last_expected_number >= 0:
+                # Without a slot, its reply would need one callback less, and overtake others.
                 self._order.append(slot := _Slot(message))
+                self._release_requests()
                 return slot.reply
             case _:
                 return self._accept_request(message)
