@@ -74,7 +74,11 @@ class _Breakpoints:
 
     def check_message(self, message: Message) -> None:
         has_entries = isinstance(message, AppendEntries) and message.entries
-        phase = "commit" if has_entries else _PHASES_BY_MESSAGE_TYPE[self._role].get(type(message))
+        phase = (
+            "commit"
+            if has_entries
+            else _PHASES_BY_MESSAGE_TYPE.get(self._role, {}).get(type(message))
+        )
         if phase is None or not self._files[phase].exists():
             return
         if isinstance(message, AppendEntries) and not self._is_mid_commit(message):
