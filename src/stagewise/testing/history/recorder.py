@@ -63,13 +63,12 @@ class MessageRecorder:
 
     def record_message(self, tapped: TappedMessage) -> None:
         key, event = (tapped.connection_id, tapped.call_id), None
+        session = tapped
         if isinstance(tapped.message, OpenChannel):
             self._invitations[tapped.message.token] = tapped
-        elif isinstance(tapped.message, JoinChannel) and tapped.peer_name.startswith("relay"):
-            if not tapped.is_incoming:
+        elif tapped.peer_name.startswith("relay"):
+            if isinstance(tapped.message, JoinChannel) and not tapped.is_incoming:
                 self._channels[tapped.connection_id] = self._invitations[tapped.message.token]
-        session = tapped
-        if tapped.peer_name.startswith("relay"):
             session = self._channels.get(tapped.connection_id, tapped)
         if tapped.is_incoming:
             if isinstance(tapped.message, Task | FetchUpload):
