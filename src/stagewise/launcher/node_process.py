@@ -50,7 +50,7 @@ def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
     if spec.hook is not None:
         pkgutil.resolve_name(spec.hook)(run_directory, spec)
     if spec.worker is not None:
-        return _run_worker_process(run_directory, spec, spec.worker)
+        return run_worker_process(run_directory, spec, spec.worker)
     set_task_thread_count(count_cores())
     if spec.name == FIRST_COORDINATOR_NAME:
         start_local_run(run_directory)
@@ -59,7 +59,7 @@ def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
     return 0
 
 
-def _run_worker_process(run_directory: RunDirectory, spec: NodeSpec, worker: WorkerSpec) -> int:
+def run_worker_process(run_directory: RunDirectory, spec: NodeSpec, worker: WorkerSpec) -> int:
     os.nice(worker.niceness)
     # A fork copies the global generators, which a `module:Class` adversary may use.
     for seed_generator in (random.seed, np.random.seed, torch.default_generator.manual_seed):

@@ -21,10 +21,13 @@ from stagewise.training.state import StageState, StateError, create_state
 
 RANGE_SIZE = 1 << 20
 """In parameters, of 16 bytes each."""
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 """The first byte. Each range follows as a `_RANGE_HEADER` and its part of the four tensors."""
-_RANGE_HEADER = struct.Struct("<QQ")
-"""The version and the number of parameters."""
+_RANGE_HEADER = struct.Struct("<QII")
+"""The version, the number of parameters, and a bit for each tensor whose part is all zeros.
+
+Such parts, like the moments of step 0, are omitted. Format 2 differs only in never setting a bit.
+"""
 _MESSAGEPACK_MAP_32 = 0xDF
 """The first byte of format 1, a map that ends in an array of the four tensors."""
 _MESSAGEPACK_PREFIX_SIZE = 5
@@ -89,7 +92,7 @@ class StateBuilder:
 
     def _read_snapshot(self) -> _Reader:
         (first_byte,) = yield from _read_bytes(1)
-        if first_byte == FORMAT_VERSION:
+        if first_byte in (2, FORMAT_VERSION):
             yield from self._read_ranges()
         elif first_byte == _MESSAGEPACK_MAP_32:
             yield from self._read_format_1()
@@ -100,13 +103,18 @@ class StateBuilder:
     def _read_ranges(self) -> _Reader:
         start, parameter_count = 0, self._layout.parameter_count
         while start < parameter_count:
-            version, size = _RANGE_HEADER.unpack((yield from _read_bytes(_RANGE_HEADER.size)))
+            header = yield from _read_bytes(_RANGE_HEADER.size)
+            version, size, zero_mask = _RANGE_HEADER.unpack(header)
             if not 0 < size <= parameter_count - start:
                 self._error = f"the range at index {start} has {size} parameters"
                 return
             self._range_starts.setdefault(version, start)
-            for tensor in self._tensors:
-                yield tensor.numpy()[start : start + size].view(np.uint8)
+            for index, tensor in enumerate(self._tensors):
+                part = tensor.numpy()[start : start + size].view(np.uint8)
+                if zero_mask >> index & 1:
+                    part.fill(0)
+                else:
+                    yield part
             start += size
 
     def _read_format_1(self) -> _Reader:
@@ -138,7 +146,10 @@ def rebuild_state(layout: StageLayout, snapshot: Buffer, logs: Iterable[Buffer])
 def _encode_range(state: StageState, start: int) -> Buffer:
     tensors = state.weights, state.first_moment, state.second_moment, state.replica
     parts = [tensor[start : start + RANGE_SIZE] for tensor in tensors]
-    header = _RANGE_HEADER.pack(state.version, len(parts[0]))
+    is_zero = [not (part[0] or part.numpy().view(np.uint32).any()) for part in parts]
+    zero_mask = sum(value << index for index, value in enumerate(is_zero))
+    header = _RANGE_HEADER.pack(state.version, len(parts[0]), zero_mask)
+    parts = [part for part, is_omitted in zip(parts, is_zero, strict=True) if not is_omitted]
     prefix = b"" if start else bytes([FORMAT_VERSION])
     buffers: list[Buffer] = [prefix + header, *map(view_bytes, parts)]
     return np.concatenate([np.frombuffer(buffer, np.uint8) for buffer in buffers]).data
