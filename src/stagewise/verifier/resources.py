@@ -88,7 +88,8 @@ def find_initial_shortage(
     backed_up = [
         index
         for index, holders in enumerate(list_default_holders(config))
-        if verifier_index in holders
+        # With a standby for each stage, the leader gives them the copies that fit nowhere else.
+        if verifier_index in holders and len(names) < 2 * stage_count
     ]
     return find_memory_shortage(capacity, footprints, owned) or find_disk_shortage(
         capacity, footprints, {*owned, *backed_up}
