@@ -1,12 +1,12 @@
 """Train a whole preset with one node on each machine, and check its export with `transformers`.
 
     python -m benchmarks.operations.whole_model prepare DIR --hosts a,b,c,... [--set KEY=VALUE]
-    python -m benchmarks.operations.whole_model node DIR INDEX    # on each machine, with a copy of DIR
+    python -m benchmarks.operations.whole_model node DIR INDEX    # each machine has a copy of DIR
     python -m benchmarks.operations.whole_model train DIR         # on the operator's machine
     python -m benchmarks.operations.whole_model export DIR OUTPUT
 
-The hosts are those of the coordinator and the verifiers. Further indices are workers, stage by stage.
-Only the attackers do not run the product's own commands. To test a failover, kill a `node` and repeat it.
+The hosts are those of the coordinator and the verifiers. Further indices are workers, by stage.
+All but the attackers run the usual commands. To test a failover, kill a `node` and repeat it.
 """
 
 import json
