@@ -16,9 +16,10 @@ import torch
 
 from stagewise.codecs.conformance import find_codec_mismatch
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
-from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec
+from stagewise.codecs.hand_off import ELEMENTS_PER_OUTLIER, HandOffCodec
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.codecs.residual import ResidualCodec
+from stagewise.codecs.stage import BACKWARD_UPDATE_FACTOR
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.numerics.buffers import allocate_floats
@@ -63,18 +64,20 @@ def measure_duration(description: str, function: Callable[[], object]) -> float:
 def measure_hand_off(model: ModelConfig, name: str, device: torch.device) -> float:
     codec = HandOffCodec(name, model.sequence_length, model.hidden_size)
     tensors = torch.randn(1, model.sequence_length, model.hidden_size, device=device)
-    payloads = codec.encode(tensors)
-    assert payloads == codec.encode(tensors.cpu())
+    operands = tensors + 0.2 * torch.randn_like(tensors)
+    encode_result = functools.partial(codec.encode, update_factor=BACKWARD_UPDATE_FACTOR)
+    payloads = encode_result(tensors, operands)
+    assert payloads == encode_result(tensors.cpu(), operands.cpu())
     assert torch.equal(codec.decode(payloads, device).cpu(), codec.decode(payloads))
     print(f"{name} hand-off: {8 * codec.payload_size / tensors.numel():.3f} bits per value")
-    seconds = measure_duration("  encode", lambda: codec.encode(tensors))
+    seconds = measure_duration("  encode", lambda: encode_result(tensors, operands))
     return seconds + measure_duration("  decode", lambda: codec.decode(payloads, device))
 
 
 def measure_residual(model: ModelConfig, name: str) -> float:
     hand_off = HandOffCodec(name, model.sequence_length, model.hidden_size)
     inputs, updates = torch.randn(2, 1, model.sequence_length, model.hidden_size)
-    codec, references = ResidualCodec(hand_off.format), hand_off.encode(inputs)
+    codec, references = ResidualCodec(hand_off), hand_off.encode(inputs)
     results = codec.compress(outputs := hand_off.encode(inputs + 0.2 * updates), references)
     print(
         f"result with an update of 20%: {8 * len(results[0]) / inputs.numel():.3f} bits per value"
@@ -113,7 +116,9 @@ def main() -> None:
     parser.add_argument("--shape", choices=SHAPES, default="home")
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--device", type=torch.device, default="cpu")
-    parser.add_argument("--hand-off", choices=BIT_COUNTS, default=CompressionConfig().hand_off)
+    parser.add_argument(
+        "--hand-off", choices=ELEMENTS_PER_OUTLIER, default=CompressionConfig().hand_off
+    )
     parser.add_argument("--uploads", nargs="+", choices=INTEGER_CODECS, default=INTEGER_CODECS)
     arguments = parser.parse_args()
     torch.set_num_threads(arguments.threads)

@@ -103,10 +103,9 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
 class CompressionConfig(Section, frozen=True, kw_only=True):
     """The encodings on the links between workers and verifiers."""
 
-    hand_off: Literal["float32", "bfloat16", "int8", "int7", "int6"] = "int8"
-    """`int6` is 24% smaller at no measurable loss. It is off because a stage of only attackers then
-    commits more wrong uploads in the first steps. Use it where every stage has an honest majority.
-    See journal/narrow-hand-offs.md."""
+    hand_off: Literal["float32", "bfloat16", "int8", "int6"] = "int6"
+    """`int8` has at most a quarter of the noise. It is off because its results are 60% larger. Use
+    it where links do not limit the step time. See journal/update-relative-steps.md."""
     weight_gradient: Literal[
         "auto",
         "float32",

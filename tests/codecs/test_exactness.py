@@ -15,6 +15,7 @@ from stagewise.codecs.floats import CPU_DEVICE, FLOAT_TYPES, view_bytes
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.codecs.replica import BIT_COUNTS, ReplicaCodec
+from stagewise.codecs.residual import ResidualCodec
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.numerics import parallel
 
@@ -97,6 +98,15 @@ def test_hand_off_has_one_payload_and_one_value(name, seed):
     )
     few_bytes = generator.choice(np.uint8([0, 1, 0x7F, 0x80, 0xFF]), codec.payload_size).tobytes()
     payloads = [*filter(None, codec.encode(batch)), generator.bytes(codec.payload_size), few_bytes]
+    if name == "int6":
+        operands = torch.stack((0.7 * batch[0], batch[0], codec.decode([few_bytes])[0]))
+        assert_equal_in_both_modes(
+            lambda: codec.encode(batch, operands, 6),
+            lambda: codec.encode_with_torch(batch, operands, 6),
+        )
+    if name not in FLOAT_TYPES:
+        residual, references = ResidualCodec(codec), payloads[1:] + payloads[:1]
+        assert_equal_in_both_modes(lambda: residual.compress(payloads, references))
     assert_equal_in_both_modes(
         lambda: view_bytes(codec.decode(payloads)),
         lambda: view_bytes(codec.decode_with_torch(payloads, CPU_DEVICE)),

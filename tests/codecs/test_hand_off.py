@@ -5,7 +5,7 @@ import torch
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.hand_off import HandOffCodec
 
-NAMES = ("float32", "bfloat16", "int8", "int7", "int6")
+NAMES = ("float32", "bfloat16", "int8", "int6")
 
 
 def create_tensors(token_count=32, hidden_size=256):
@@ -38,7 +38,7 @@ def test_massive_activations_do_not_add_noise_to_their_neighbours():
     assert (round_trip("int8", tensors) - tensors).abs().max() < 0.02
 
 
-@pytest.mark.parametrize("name", ["int7", "int6"])
+@pytest.mark.parametrize("name", ["int6"])
 def test_update_of_a_fifth_of_a_step_survives_rounding(name):
     inputs = round_trip(name, create_tensors(128, 576))
     updates = 0.7 * HandOffCodec(name, 1, 1).relative_error * inputs.roll(1, 0)
@@ -46,7 +46,7 @@ def test_update_of_a_fifth_of_a_step_survives_rounding(name):
     assert (decoded * updates).sum() / updates.square().sum() == pytest.approx(1, abs=0.08)
 
 
-@pytest.mark.parametrize("name", ["int7", "int6"])
+@pytest.mark.parametrize("name", ["int6"])
 def test_dithering_has_no_offset_and_no_shrinkage(name):
     tensors = create_tensors(512, 576).abs()
     errors = round_trip(name, tensors) - tensors
@@ -66,7 +66,7 @@ def test_zeros_stay_zeros(name):
     tensors = create_tensors()
     tensors[0] = 0
     tensors[2, ::3] = 0
-    if name not in ("int7", "int6"):
+    if name not in ("int6",):
         tensors[1, :, ::3] = 0
     assert not round_trip(name, tensors)[tensors == 0].any()
 

@@ -8,12 +8,12 @@ import torch
 import zstandard
 
 from stagewise.codecs.errors import CodecError
-from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec
+from stagewise.codecs.hand_off import INTEGER_CODECS, HandOffCodec
 from stagewise.codecs.residual import ResidualCodec
 
 SHAPE = (32, 256)
 HAND_OFF = HandOffCodec("int8", *SHAPE)
-CODEC = ResidualCodec(HAND_OFF.format)
+CODEC = ResidualCodec(HAND_OFF)
 
 
 def create_payloads(update_size: float, scale: float = 1.0) -> tuple[list[bytes], list[bytes]]:
@@ -71,10 +71,10 @@ def test_stream_padded_with_empty_blocks_is_refused():
 
 
 @pytest.mark.parametrize("shape", [(1, 2), (3, 6), (7, 34), (512, 256)])
-@pytest.mark.parametrize("name", BIT_COUNTS)
+@pytest.mark.parametrize("name", INTEGER_CODECS)
 def test_incompressible_payload_is_within_the_size_limit(shape, name):
     hand_off, generator = HandOffCodec(name, *shape), random.Random(0)
-    codec = ResidualCodec(hand_off.format)
+    codec = ResidualCodec(hand_off)
     payloads, references = ([generator.randbytes(hand_off.payload_size)] for _ in range(2))
     restored = codec.decompress(codec.compress(payloads, references), references)
     # Only the padding of a narrow payload can differ.
@@ -85,18 +85,18 @@ def test_incompressible_payload_is_within_the_size_limit(shape, name):
 
 def test_each_omitted_bit_saves_one_bit_after_compression():
     inputs, updates = torch.randn(2, 1, *SHAPE, generator=torch.Generator().manual_seed(0))
-    for name, bit_count in BIT_COUNTS.items():
+    for name, bit_count in (("int8", 8), ("int6", 6)):
         hand_off = HandOffCodec(name, *SHAPE)
-        codec, references = ResidualCodec(hand_off.format), hand_off.encode(inputs)
+        codec, references = ResidualCodec(hand_off), hand_off.encode(inputs)
         compressed = codec.compress(outputs := hand_off.encode(inputs + 0.2 * updates), references)
         assert 8 * len(compressed[0]) / inputs.numel() < bit_count - 1.9
         assert codec.decompress(compressed, references) == outputs
 
 
-@pytest.mark.parametrize("name", BIT_COUNTS)
+@pytest.mark.parametrize("name", INTEGER_CODECS)
 def test_damaged_frame_gives_a_payload_or_a_codec_error(name):
     hand_off, generator = HandOffCodec(name, 4, 64), random.Random(0)
-    codec = ResidualCodec(hand_off.format)
+    codec = ResidualCodec(hand_off)
     references = hand_off.encode(torch.linspace(-1, 1, 256).view(1, 4, 64))
     [valid] = codec.compress(references, references)
     for index in range(20 * len(valid)):

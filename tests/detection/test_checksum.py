@@ -50,7 +50,7 @@ def test_gross_upload_is_a_violation(stage_index, name):
     assert batch.evaluate_upload(CORRUPTIONS[name](gradient), SHARE_SIZE, "int2").is_violation
 
 
-@pytest.mark.parametrize("name", ["int7", "int6"])
+@pytest.mark.parametrize("name", ["int6"])
 def test_dither_as_large_as_the_update_hides_no_gross_upload(name):
     model = ModelConfig(stage_count=8, layer_count=8, hidden_size=32, intermediate_size=64)
     [batches] = run_steps(RunConfig(model=model, compression=CompressionConfig(hand_off=name)), 1)

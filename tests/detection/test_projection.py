@@ -7,7 +7,7 @@ from stagewise.detection.hand_offs.linear_algebra import compute_product
 from stagewise.detection.hand_offs.projection import orthonormalize_bytes, project_tokens
 
 pytestmark = pytest.mark.filterwarnings("error")
-CODEC_CASES = pytest.mark.parametrize("name", ["float32", "bfloat16", "int8"])
+CODEC_CASES = pytest.mark.parametrize("name", ["float32", "bfloat16", "int8", "int6"])
 
 
 def create_values(*shape, seed=0):
@@ -52,9 +52,10 @@ def test_projection_matches_that_of_the_decoded_tensor(name, shape):
     assert_close(project_tokens(hand_offs, projection), values @ matrix)
 
 
-@pytest.mark.parametrize("shape", [(9, 75), (70, 256)])
-def test_projection_matches_the_decoder_on_duplicate_outliers_and_extreme_levels(shape):
-    codec, generator = HandOffCodec("int8", *shape), np.random.default_rng(0)
+@pytest.mark.parametrize("name", ["int8", "int6"])
+@pytest.mark.parametrize("shape", [(15, 75), (70, 256)])
+def test_projection_matches_the_decoder_on_duplicate_outliers_and_extreme_levels(shape, name):
+    codec, generator = HandOffCodec(name, *shape), np.random.default_rng(0)
     record = np.zeros((), codec.record_type)
     outlier_count = len(record["outlier_indices"])
     indices = generator.integers(0, 2**32, outlier_count // 2)

@@ -9,7 +9,7 @@ from torch import Tensor
 from torch.nn.functional import normalize
 
 from stagewise.adversaries.base import Adversary, AttackContext, ReviewerMode
-from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec
+from stagewise.codecs.hand_off import INTEGER_CODECS, HandOffCodec
 
 MAX_RELATIVE_DISTANCE = 0.1
 """Between the activations of two equal tokens, after quantization to 6 bits."""
@@ -19,7 +19,7 @@ MAX_RELATIVE_DISTANCE = 0.1
 class FramingGradients(Adversary):
     """Gives opposite, large gradients to the first two tokens of a sample, if they are equal.
 
-    They cancel in the uploads of earlier stages, which are then mostly rounding errors. Each `int8`
+    They cancel in the uploads of earlier stages, which are then mostly rounding errors. An integer
     payload also gets a large outlier that a duplicate index overwrites, so that all seem as large.
     """
 
@@ -48,7 +48,7 @@ class FramingGradients(Adversary):
     def edit_input_gradient(self, payloads: list[bytes], context: AttackContext) -> list[bytes]:
         model = context.layout.model
         codecs = (
-            HandOffCodec(name, model.sequence_length, model.hidden_size) for name in BIT_COUNTS
+            HandOffCodec(name, model.sequence_length, model.hidden_size) for name in INTEGER_CODECS
         )
         sizes = set(map(len, payloads))
         codec = next((item for item in codecs if sizes == {item.payload_size}), None)

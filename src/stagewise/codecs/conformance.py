@@ -12,6 +12,7 @@ from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.codecs.rotation import draw_bytes
+from stagewise.codecs.stage import BACKWARD_UPDATE_FACTOR
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
 from stagewise.protocol.parts import Buffer
@@ -19,14 +20,13 @@ from stagewise.protocol.parts import Buffer
 ROW_SIZE = 128
 MODEL = ModelConfig(hidden_size=ROW_SIZE, intermediate_size=3, head_count=8, key_value_head_count=1)
 TOKEN_COUNT = 12
-HAND_OFF_EXPONENTS = (4, 10, 16, 70, 127, 190, 253, 254, 255)
+HAND_OFF_EXPONENTS = (4, 10, 16, 40, 70, 127, 190, 238, 239, 253, 254, 255)
 """The largest biased exponent in each microbatch."""
 SEED = 2**63 + 1
 EXPECTED_HASHES = {
     ("hand_off", "float32"): "734b03e216ef69d6",
     ("hand_off", "bfloat16"): "5328d23e0298d644",
     ("hand_off", "int8"): "ef48bf1abfbbe494",
-    ("hand_off", "int7"): "8c6ffa59a396d7b8",
     ("hand_off", "int6"): "c0795f83a67742ca",
     ("weight_gradient", "float32"): "f38501efb0dde0c2",
     ("weight_gradient", "bfloat16"): "2dd294462264fc9f",
@@ -67,7 +67,10 @@ def create_extreme_rows(max_exponents: np.ndarray, row_size: int, label: str = "
 def _generate_hand_off_results(name: str, device: torch.device) -> Iterator[Buffer]:
     codec = HandOffCodec(name, TOKEN_COUNT, ROW_SIZE)
     rows = create_extreme_rows(np.repeat(HAND_OFF_EXPONENTS, TOKEN_COUNT), ROW_SIZE)
-    yield from (payloads := codec.encode(rows.view(-1, TOKEN_COUNT, ROW_SIZE).to(device)))
+    tensors = rows.view(-1, TOKEN_COUNT, ROW_SIZE).to(device)
+    yield from (payloads := codec.encode(tensors))
+    operands = (tensors.view(torch.int32) & -1 << MANTISSA_BITS).view(torch.float32)
+    yield from codec.encode(tensors, operands, BACKWARD_UPDATE_FACTOR)
     size = codec.payload_size
     hostile = [draw_bytes(name, size), *(bytes([byte, 0] * size)[:size] for byte in (0x7F, 0x80))]
     yield view_bytes(codec.decode([*filter(None, payloads), *hostile, b"\xff" * size], device))

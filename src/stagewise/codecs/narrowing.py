@@ -1,25 +1,34 @@
-"""Stores int8 levels in fewer bits. A seed determines the omitted low bits of each level.
+"""Stores int8 levels in 6 bits. A seed determines the two omitted low bits of each level.
 
 Rounding to the nearest level with those bits is subtractive dithering. Without it, a stage's input
 and output would have almost the same cells, and rounding would undo an update below half a step.
-See journal/narrow-hand-offs.md.
+The other bits of a dither byte randomize the rounding, so that its error has a mean of zero for
+every value. See journal/narrow-hand-offs.md.
 
-The levels are padded with zeros and split into 8 equal planes. Each of the first `bit_count` planes
-keeps its high bits. Low bit `j` of plane `p` holds bit `7 - p` of plane `bit_count + j`.
+The levels are padded with zeros and split into 4 equal planes. Each of the first three keeps its
+high bits, and its low bits hold two bits of the last plane.
 """
 
 import functools
 
 import numpy as np
 import torch
-from numba import intp, types, uint8
+from numba import types, uint8
 from torch import Tensor
 from torch.nn import functional
 
 from stagewise.codecs.rotation import draw_bytes
 from stagewise.jit import compile_kernel, create_input_type
 
-DITHER_PERIOD = 4093
+LOW_MASK, HIGH_MASK = 0x03, 0xFC
+STORED_PLANE_COUNT = 3
+FRACTION_BITS = 6
+"""A quotient is rounded to fixed point first. Each fraction bit has one bit of the dither."""
+ROUNDING_OFFSET = 96
+"""With the mean of the dither's fraction, half a step in fixed point."""
+NOISE_VARIANCE = (4**2 + 1) / 12
+"""Of a level's error: one uniform term of a step, and one of a unit."""
+DITHER_PERIOD = 65521
 """A prime, so that a channel's dither differs between tokens."""
 _DITHER = np.frombuffer(2 * draw_bytes("hand-off dither", DITHER_PERIOD), np.uint8)
 _Bytes = create_input_type(uint8)
@@ -30,82 +39,76 @@ def _create_dither_rows(device: torch.device) -> Tensor:
     return torch.tensor(_DITHER, device=device).unfold(0, DITHER_PERIOD, 1)
 
 
-def _expand_dither(seeds: Tensor, level_count: int, step: int) -> Tensor:
-    periods = _create_dither_rows(seeds.device)[seeds.sum(1) % DITHER_PERIOD] & step - 1
+def expand_dither(seeds: Tensor, level_count: int) -> Tensor:
+    """Return uint8 [batch, `level_count`] for the bytes `seeds`, which are int32 words."""
+    words = seeds.new_empty(seeds.shape).copy_(seeds).view(torch.int32)
+    rows = _create_dither_rows(seeds.device)[:, :level_count]
+    periods = rows[words.sum(1) % DITHER_PERIOD]
     return periods.repeat(1, -(-level_count // DITHER_PERIOD))[:, :level_count]
 
 
-def narrow_with_torch(floors: Tensor, seeds: Tensor, bit_count: int) -> Tensor:
-    """Return the packed levels nearest to the values whose integer parts are `floors`.
-
-    All tensors are uint8, modulo 256, with one row for each microbatch.
-    """
-    step = 256 >> bit_count
-    levels = floors + step // 2 - _expand_dither(seeds, floors.shape[1], step)
-    planes = functional.pad(levels, (0, -levels.shape[1] % 8)).unflatten(1, (8, -1))
-    shifts = torch.arange(7, 7 - bit_count, -1, device=floors.device).byte()[:, None]
-    packed = planes[:, :bit_count] & 256 - step
-    for bit in range(8 - bit_count):
-        packed |= (planes[:, bit_count + bit, None] >> shifts & 1) << bit
-    return packed.flatten(1)
+def dither_with_torch(quotients: Tensor, dither: Tensor) -> Tensor:
+    """Return the uint8 levels, modulo 256, of `quotients`. Their low bits are those of `dither`."""
+    low_bits, fixed = dither & LOW_MASK, quotients.mul_(1 << FRACTION_BITS).round_().int()
+    floors = (fixed + (dither >> 2) + ROUNDING_OFFSET >> FRACTION_BITS).byte()
+    return floors - low_bits & HIGH_MASK | low_bits
 
 
-def widen_with_torch(packed: Tensor, seeds: Tensor, bit_count: int, level_count: int) -> Tensor:
+def narrow_with_torch(levels: Tensor) -> Tensor:
+    """Pack the uint8 `levels`, with one row for each microbatch."""
+    planes = functional.pad(levels, (0, -levels.shape[1] % 4)).unflatten(1, (4, -1))
+    shifts = torch.arange(2, 8, 2, device=levels.device).byte()[:, None]
+    return (planes[:, :-1] & HIGH_MASK | planes[:, -1:] >> shifts & LOW_MASK).flatten(1)
+
+
+def widen_with_torch(packed: Tensor, dither: Tensor) -> Tensor:
     """Return the levels that `narrow_with_torch` packed."""
-    step, stored = 256 >> bit_count, packed.unflatten(1, (bit_count, -1))
-    shifts = torch.arange(7, 7 - bit_count, -1, device=packed.device).byte()[:, None]
-    planes = [stored & 256 - step]
-    for bit in range(8 - bit_count):
-        planes.append(((stored >> bit & 1) << shifts).sum(1, keepdim=True, dtype=torch.uint8))
-    levels = torch.cat(planes, 1).flatten(1)[:, :level_count]
-    return levels | _expand_dither(seeds, level_count, step)
+    stored = packed.unflatten(1, (STORED_PLANE_COUNT, -1))
+    shifts = torch.arange(2, 8, 2, device=packed.device).byte()[:, None]
+    last_plane = ((stored & LOW_MASK) << shifts).sum(1, dtype=torch.uint8)
+    return torch.cat((packed, last_plane), 1)[:, : dither.shape[1]] & HIGH_MASK | dither & LOW_MASK
 
 
-@compile_kernel(types.void(uint8[::1], _Bytes, intp, intp, intp))
-def _add_dither(levels: np.ndarray, seed: np.ndarray, step: int, sign: int, offset: int) -> None:
-    dither = _DITHER[np.intp(seed.sum()) % DITHER_PERIOD :]
-    terms = np.empty(min(DITHER_PERIOD, len(levels)), np.uint8)
-    for index in range(len(terms)):
-        terms[index] = sign * (dither[index] & step - 1) + offset
+@compile_kernel(types.intp(_Bytes))
+def compute_dither_offset(seed: np.ndarray) -> int:
+    """Return the index in the dither's period at which a payload with the bytes `seed` starts."""
+    return int(seed.view(np.int32).sum() % DITHER_PERIOD)
+
+
+@compile_kernel(types.void(create_input_type(types.float32), types.intp, types.int8[::1]))
+def dither_quotients(quotients: np.ndarray, dither_offset: int, levels: np.ndarray) -> None:
+    """Write `dither_with_torch` of at most `DITHER_PERIOD` values to `levels`."""
+    dither = _DITHER[dither_offset % DITHER_PERIOD :]
+    for index in range(len(quotients)):
+        low_bits = dither[index] & LOW_MASK
+        fixed = np.int32(np.rint(quotients[index] * np.float32(1 << FRACTION_BITS)))
+        floor = np.int32(fixed + (dither[index] >> 2) + ROUNDING_OFFSET) >> FRACTION_BITS
+        levels[index] = floor - low_bits & HIGH_MASK | low_bits
+
+
+@compile_kernel(types.void(_Bytes, uint8[::1]))
+def narrow_levels(levels: np.ndarray, packed: np.ndarray) -> None:
+    """Write one row of `narrow_with_torch` to `packed`. `levels` includes the padding."""
+    size = len(packed) // STORED_PLANE_COUNT
+    last_plane = levels[len(packed) :]
+    for plane in range(STORED_PLANE_COUNT):
+        source, target, shift = levels[plane * size :], packed[plane * size :], 2 + 2 * plane
+        for index in range(size):
+            target[index] = source[index] & HIGH_MASK | last_plane[index] >> (shift & 7) & LOW_MASK
+
+
+@compile_kernel(types.void(_Bytes, _Bytes, uint8[::1]))
+def widen_levels(packed: np.ndarray, seed: np.ndarray, levels: np.ndarray) -> None:
+    """Write one row of `widen_with_torch` to `levels`, which includes the padding."""
+    size = len(packed) // STORED_PLANE_COUNT
+    second, third, last_plane = packed[size:], packed[2 * size :], levels[len(packed) :]
+    for index in range(len(packed)):
+        levels[index] = packed[index]
+    for index in range(size):
+        low_bits = packed[index] & LOW_MASK | (second[index] & LOW_MASK) << 2
+        last_plane[index] = low_bits << 2 | third[index] << 6
+    dither = _DITHER[compute_dither_offset(seed) :]
     for start in range(0, len(levels), DITHER_PERIOD):
         period = levels[start : start + DITHER_PERIOD]
         for index in range(len(period)):
-            period[index] += terms[index]
-
-
-@compile_kernel(types.void(uint8[::1], intp, _Bytes, intp))
-def _copy_bit(target: np.ndarray, target_bit: int, source: np.ndarray, source_bit: int) -> None:
-    source_mask, target_mask = np.uint8(1 << source_bit), np.uint8(1 << target_bit)
-    for index in range(min(len(source), len(target))):
-        target[index] |= target_mask if np.uint8(source[index] & source_mask) else np.uint8(0)
-
-
-@compile_kernel(types.void(uint8[::1], _Bytes, intp))
-def _copy_high_bits(target: np.ndarray, source: np.ndarray, step: int) -> None:
-    for index in range(min(len(source), len(target))):
-        target[index] = source[index] & -step
-    target[len(source) :] = 0
-
-
-@compile_kernel(types.void(uint8[::1], _Bytes, intp, uint8[::1]))
-def narrow_levels(floors: np.ndarray, seed: np.ndarray, bit_count: int, packed: np.ndarray) -> None:
-    """Write one row of `narrow_with_torch` to `packed`. `floors` is overwritten."""
-    step, size = 256 >> bit_count, len(packed) // bit_count
-    _add_dither(floors, seed, step, -1, step // 2)
-    _copy_high_bits(packed, floors, step)
-    for plane in range(bit_count):
-        for bit in range(8 - bit_count):
-            source = floors[(bit_count + bit) * size :][:size]
-            _copy_bit(packed[plane * size :], bit, source, 7 - plane)
-
-
-@compile_kernel(types.void(_Bytes, _Bytes, intp, uint8[::1]))
-def widen_levels(packed: np.ndarray, seed: np.ndarray, bit_count: int, levels: np.ndarray) -> None:
-    """Write one row of `widen_with_torch` to `levels`."""
-    step, size = 256 >> bit_count, len(packed) // bit_count
-    _copy_high_bits(levels, packed, step)
-    for bit in range(8 - bit_count):
-        target = levels[(bit_count + bit) * size :][:size]
-        for plane in range(bit_count):
-            _copy_bit(target, 7 - plane, packed[plane * size :], bit)
-    _add_dither(levels, seed, step, 1, 0)
+            period[index] = period[index] & HIGH_MASK | dither[index] & LOW_MASK

@@ -12,13 +12,17 @@ from torch import Tensor
 
 from stagewise.codecs.floats import CPU_DEVICE
 from stagewise.codecs.gradient import GradientCodec
-from stagewise.codecs.hand_off import BIT_COUNTS, HandOffCodec, HandOffs
+from stagewise.codecs.hand_off import INTEGER_CODECS, HandOffCodec, HandOffs
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.codecs.residual import ResidualCodec
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.config import CompressionConfig
 from stagewise.model.labels import mark_counted
 from stagewise.model.layout import StageLayout
+
+FORWARD_UPDATE_FACTOR, BACKWARD_UPDATE_FACTOR = 2, 6
+"""The noise of an `int6` result is at least this many times 2.5% of its update. Doubling a factor
+saves one bit. Backward noise averages out over a step, and forward noise raises the loss."""
 
 
 class StageCodecs:
@@ -41,9 +45,9 @@ class StageCodecs:
         self.output_size = self.output.payload_size
         self.input_gradient_size = 0 if layout.is_first else self.hand_off_size
         self.residual: ResidualCodec | None = None
-        """Compresses a result given its task's input. An end stage has no input of that shape."""
-        if compression.hand_off in BIT_COUNTS and not (layout.is_first or layout.is_last):
-            self.residual = ResidualCodec(self.hand_off.format)
+        """Compresses a result, given its task's hand-off."""
+        if compression.hand_off in INTEGER_CODECS:
+            self.residual = ResidualCodec(self.hand_off, layout.is_first, layout.is_last)
 
     def get_gradient_codec(self, name: str) -> GradientCodec:
         if name not in self._gradient_codecs:
@@ -67,10 +71,12 @@ class StageCodecs:
         is_counted = torch.from_numpy(mark_counted(decode_tokens(labels)))
         return (self.decode_outputs(outputs) * is_counted).mean(1)
 
-    def encode_outputs(self, outputs: Tensor) -> list[bytes]:
+    def encode_outputs(self, outputs: Tensor, inputs: Tensor) -> list[bytes]:
+        """`inputs` is the task's result of `decode_inputs`."""
         if self.layout.is_last:
             return self._loss.encode(outputs.unsqueeze(-1))
-        return self.hand_off.encode(outputs)
+        operands = None if self.layout.is_first else inputs
+        return self.hand_off.encode(outputs, operands, FORWARD_UPDATE_FACTOR)
 
     def decode_outputs(self, payloads: Sequence[bytes]) -> Tensor:
         if self.layout.is_last:
@@ -80,8 +86,10 @@ class StageCodecs:
     def decode_output_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
         return None if self.layout.is_last else self.hand_off.decode(payloads, self.device)
 
-    def encode_input_gradients(self, gradients: Tensor) -> list[bytes]:
-        return self.hand_off.encode(gradients)
+    def encode_input_gradients(
+        self, gradients: Tensor, output_gradients: Tensor | None
+    ) -> list[bytes]:
+        return self.hand_off.encode(gradients, output_gradients, BACKWARD_UPDATE_FACTOR)
 
     def decode_input_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
         return None if self.layout.is_first else self.hand_off.decode(payloads)

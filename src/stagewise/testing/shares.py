@@ -66,10 +66,13 @@ class StageBatch:
         """Return a copy whose first `count` outputs or input gradients are corrupted."""
         codecs = self.codecs
         if is_forward:
-            payloads = codecs.encode_outputs(corrupt(codecs.decode_outputs(self.outputs)))
+            outputs = corrupt(codecs.decode_outputs(self.outputs))
+            payloads = codecs.encode_outputs(outputs, codecs.decode_inputs(self.inputs))
             forged = [item or b"\xff" * codecs.output_size for item in payloads[:count]]
             return replace(self, outputs=forged + self.outputs[count:])
-        payloads = codecs.hand_off.encode(corrupt(codecs.hand_off.decode(self.input_gradients)))
+        gradients = corrupt(codecs.hand_off.decode(self.input_gradients))
+        operands = codecs.decode_output_gradients(self.output_gradients)
+        payloads = codecs.encode_input_gradients(gradients, operands)
         forged = [item or b"\xff" * codecs.hand_off_size for item in payloads[:count]]
         return replace(self, input_gradients=forged + self.input_gradients[count:])
 
@@ -110,8 +113,8 @@ class Pipeline:
         for codecs, state in zip(self._codecs, self._states, strict=True):
             executor = StageExecutor(codecs.layout)
             executor.load_weights(state.replica)
-            results = executor.run_forward(keys, codecs.decode_inputs(inputs), labels)
-            outputs = codecs.encode_outputs(results)
+            operands = codecs.decode_inputs(inputs)
+            outputs = codecs.encode_outputs(executor.run_forward(keys, operands, labels), operands)
             batch = StageBatch(codecs, state.replica, executor, labels, inputs, outputs, [], [])
             batches.append(batch)
             inputs = outputs
@@ -120,7 +123,7 @@ class Pipeline:
             batch.output_gradients.extend(payloads)
             output_gradients = batch.codecs.decode_output_gradients(payloads)
             if (gradients := batch.executor.run_backward(keys, output_gradients)) is not None:
-                payloads = batch.codecs.encode_input_gradients(gradients)
+                payloads = batch.codecs.encode_input_gradients(gradients, output_gradients)
                 batch.input_gradients.extend(payloads)
         return batches
 

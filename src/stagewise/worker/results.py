@@ -30,8 +30,9 @@ def compute_outputs(
     inputs: Sequence[bytes],
     labels: Sequence[bytes],
 ) -> list[bytes]:
-    outputs = executor.run_forward(keys, codecs.decode_inputs(inputs), codecs.decode_labels(labels))
-    return codecs.encode_outputs(outputs.to(codecs.device))
+    operands = codecs.decode_inputs(inputs)
+    outputs = executor.run_forward(keys, operands, codecs.decode_labels(labels))
+    return codecs.encode_outputs(outputs.to(codecs.device), operands)
 
 
 def compute_input_gradients(
@@ -40,10 +41,10 @@ def compute_input_gradients(
     keys: Sequence[int],
     output_gradients: Sequence[bytes],
 ) -> list[bytes]:
-    gradients = executor.run_backward(keys, codecs.decode_output_gradients(output_gradients))
-    if gradients is None:
+    operands = codecs.decode_output_gradients(output_gradients)
+    if (gradients := executor.run_backward(keys, operands)) is None:
         return [b""] * len(keys)
-    return codecs.encode_input_gradients(gradients.to(codecs.device))
+    return codecs.encode_input_gradients(gradients.to(codecs.device), operands)
 
 
 def compute_upload(

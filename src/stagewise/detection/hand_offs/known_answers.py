@@ -32,7 +32,7 @@ def create_known_operands(model: ModelConfig, seed: int) -> tuple[np.ndarray, np
     inputs = np.zeros((1, model.sequence_length, model.hidden_size), np.float32)
     channel = generator.integers(model.hidden_size)
     # Every hand-off codec carries this many nonzero values exactly.
-    count = max(1, inputs.size // ELEMENTS_PER_OUTLIER)
+    count = max(1, inputs.size // max(ELEMENTS_PER_OUTLIER.values()))
     start = max(1, model.sequence_length - count)
     inputs[:, start:, channel] = generator.choice((-TOKEN_MAGNITUDE, TOKEN_MAGNITUDE))
     return inputs, generator.integers(model.vocabulary_size, size=inputs.shape[:2])

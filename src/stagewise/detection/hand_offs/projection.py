@@ -1,8 +1,8 @@
 """Multiplies hand-offs by a dense matrix with orthonormal columns, without decoding them in full.
 
-The matrix is the product of a matrix of small integers and a square factor. The levels of an `int8`
-hand-off are multiplied by the integers, which is exact, and faster than a float32 product. See
-journal/inspection-kernels.md.
+The matrix is the product of a matrix of small integers and a square factor. The levels of a
+hand-off are multiplied by the integers, which is exact, and faster than a float32 product. For
+`int6`, the integers are rotated like its blocks. See journal/inspection-kernels.md.
 """
 
 from typing import NamedTuple
@@ -11,6 +11,7 @@ import numpy as np
 from numba import float32, int8, int16, types
 
 from stagewise.codecs.blocks import select_block_size
+from stagewise.codecs.hadamard import rotate_values, select_group_size
 from stagewise.codecs.hand_off_kernels import (
     MAX_BLOCK_SIZE,
     Encoded,
@@ -46,13 +47,20 @@ class Projection(NamedTuple):
     factor: np.ndarray
     integer_blocks: np.ndarray
     """`pack_matrix` of `2 * entries + 1`, for the channels of each block of the `int8` codec."""
+    rotated_blocks: np.ndarray
+    """The same for `int6`."""
     panels: np.ndarray
     """[WIDTH / PANEL_WIDTH, hidden, PANEL_WIDTH]: the whole matrix in float32."""
 
 
 _ProjectionType = types.NamedTuple(
-    [int8[:, ::1], float32[:, ::1], int16[:, :, :, ::1], float32[:, :, ::1]], Projection
+    [int8[:, ::1], float32[:, ::1], *[int16[:, :, :, ::1]] * 2, float32[:, :, ::1]], Projection
 )
+
+
+def _pack_blocks(integers: np.ndarray, block_size: int) -> np.ndarray:
+    padded = np.pad(integers.reshape(-1, block_size, WIDTH), ((0, 0), (0, block_size % 2), (0, 0)))
+    return pack_matrix(padded.reshape(-1, WIDTH)).reshape(len(padded), -1, WIDTH, 2)
 
 
 def orthonormalize_bytes(entries: np.ndarray) -> Projection:
@@ -63,12 +71,15 @@ def orthonormalize_bytes(entries: np.ndarray) -> Projection:
     matrix = np.ascontiguousarray(np.linalg.solve(lower, integers.T).T, np.float32)
     panels = allocate_padded(matrix.size // PANEL_WIDTH, PANEL_WIDTH)[: matrix.size // PANEL_WIDTH]
     np.concatenate(np.hsplit(matrix, WIDTH // PANEL_WIDTH), out=panels)
-    blocks = integers.reshape(-1, select_block_size(len(entries), MAX_BLOCK_SIZE), WIDTH)
-    padded = np.pad(blocks, ((0, 0), (0, blocks.shape[1] % 2), (0, 0)))
+    block_size = select_block_size(len(entries), MAX_BLOCK_SIZE)
+    group_size = select_group_size(block_size)
+    rotated = np.ascontiguousarray(group_size * integers.T, np.float32)
+    rotate_values(rotated.reshape(-1), group_size)
     return Projection(
         (integers // 2).astype(np.int8),
         np.ascontiguousarray(np.linalg.inv(lower).T, np.float32),
-        pack_matrix(padded.reshape(-1, WIDTH)).reshape(len(blocks), -1, WIDTH, 2),
+        _pack_blocks(integers, block_size),
+        _pack_blocks(rotated.T, block_size),
         panels.reshape(-1, len(matrix), PANEL_WIDTH),
     )
 
@@ -102,7 +113,7 @@ def _project_levels(
     tile: np.ndarray,
     rows: np.ndarray,
 ) -> None:
-    """Add the projection of the `int8` tokens from `first_token` on to `rows`."""
+    """Add the projection of the integer tokens from `first_token` on to `rows`."""
     hidden_size, token_count, entries = hand_offs.hidden_size, len(rows), projection.entries
     indices, outliers, scales, blocks = view_int8_tokens(hand_offs, index, first_token, token_count)
     levels = blocks.reshape(token_count, hidden_size)
@@ -111,20 +122,22 @@ def _project_levels(
             tile[token, column] = levels[token, column]
     sums = allocate_padded(token_count, WIDTH)
     for outlier in range(len(indices)):
-        # As in `decode_tile`, an outlier replaces its level, and the last duplicate wins.
+        # As in `decode_tile`, an outlier replaces an unrotated level, and duplicates count once.
         if outlier + 1 == len(indices) or indices[outlier + 1] != indices[outlier]:
             offset = np.uint32(indices[outlier] - first_token * hidden_size)
             row, channel = offset // np.uint32(hidden_size), offset % np.uint32(hidden_size)
-            tile[row, channel] = 0
+            if not hand_offs.rotation_size:
+                tile[row, channel] = 0
             for column in range(0, WIDTH, LANE_COUNT):
                 integers = load_vector(entries, channel, column, LANE_COUNT) * 2.0 + 1.0
                 total = load_vector(sums, row, column, LANE_COUNT) + integers * outliers[outlier]
                 store_vector(sums, row, column, LANE_COUNT, total)
     products = np.empty((token_count + -token_count % ROW_MULTIPLE, WIDTH), np.int32)
-    block_count = len(projection.integer_blocks)
+    matrices = projection.rotated_blocks if hand_offs.rotation_size else projection.integer_blocks
+    block_count = len(matrices)
     for block in range(block_count):
         left = tile.reshape(-1)[block * hand_offs.block_size :]
-        multiply_rows(left, tile.shape[1], projection.integer_blocks[block], products)
+        multiply_rows(left, tile.shape[1], matrices[block], products)
         for token in range(token_count):
             scale = np.uint32(scales[token * block_count + block] << 16).view(np.float32)
             for column in range(WIDTH):
@@ -135,7 +148,7 @@ def _project_levels(
 @compile_kernel(float32[:, :, ::1](Encoded, _ProjectionType))
 def project_tokens(hand_offs: EncodedHandOffs, projection: Projection) -> np.ndarray:
     """Return the product [batch, tokens, WIDTH] of `hand_offs` and `projection`."""
-    payloads, token_count, hidden_size, value_size, _, _ = hand_offs
+    payloads, token_count, hidden_size, value_size = hand_offs[:4]
     rows = np.zeros((len(payloads), token_count, WIDTH), np.float32)
     for index in range(len(payloads)):
         if value_size == 4:
