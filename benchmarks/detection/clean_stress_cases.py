@@ -118,7 +118,7 @@ def _draw_settings(generator: random.Random, is_extreme: bool) -> dict[str, obje
         "optimizer.learning_rate": draw_value((3e-4, 1e-3, 3e-3, 3e-3, 1e-2), (1e-7, 0.03, 0.1, 1)),
         "optimizer.warmup_steps": draw_value((0, 20, 20, 20), (0,)),
         "optimizer.restart_steps": draw_value((50, 200, 100_000, 100_000), (7,)),
-        "compression.hand_off": draw_value(("int8",) * 6 + ("float32", "bfloat16"), ("float32",)),
+        "compression.hand_off": draw_value(("int6",) * 6 + ("float32", "bfloat16"), ("int8",)),
         "compression.weight_gradient": draw_value(("auto",) * 7 + ("float32",), ("int8", "int2")),
         "compression.weights": draw_value(("int1",) * 4 + ("float32",), ("int2",)),
         "local.workers_per_stage": draw_value((2, 2, 3, 3, 4, 4, 8, 30), (2, 3)),

@@ -114,14 +114,15 @@ class Simulation:
         keys, gradient = range(len(tokens)), None
         for codecs, executor in zip(self._codecs, executors, strict=True):
             outputs = executor.run_forward(keys, hidden, labels)
-            hidden = codecs.decode_outputs(codecs.encode_outputs(outputs))
+            hidden = codecs.decode_outputs(codecs.encode_outputs(outputs, hidden))
         for codecs in reversed(self._codecs):
             executor, key = (
                 executors[codecs.layout.stage_index],
                 (codecs.layout.stage_index, share_index),
             )
-            if (gradient := executor.run_backward(keys, gradient)) is not None:
-                gradient = codecs.decode_input_gradients(codecs.encode_input_gradients(gradient))
+            if (result := executor.run_backward(keys, gradient)) is not None:
+                payloads = codecs.encode_input_gradients(result, gradient)
+                gradient = codecs.decode_input_gradients(payloads)
             codec = codecs.get_gradient_codec(self._codec_names[share_index])
             upload = executor.compute_weight_gradient(keys)
             self._payloads[key][:] = codec.encode(upload, compute_seed(step, *key))

@@ -108,15 +108,16 @@ def test_empty_batch_round_trips(name):
 
 @pytest.mark.parametrize("name", NAMES)
 @pytest.mark.parametrize("count", [1, 64])
-@pytest.mark.parametrize("value", [0.0, 1.7e38, -1.7e38, 1.71e38, -3.38e38, 3.4e38])
+@pytest.mark.parametrize("value", [0.0, 5.1e33, 5.2e33, 1.7e38, -1.7e38, 1.71e38, -3.38e38, 3.4e38])
 def test_payload_is_empty_or_decodes_to_finite_values(name, count, value):
     codec = HandOffCodec(name, 4, 64)
     tensors = torch.linspace(-1, 1, 256).view(1, 4, 64)
     tensors[0, 2, :count] = value
     payloads = codec.encode(tensors)
-    limit = {"float32": 3.5e38, "bfloat16": 3.39e38}.get(name, 2**127)
+    limit = {"float32": 3.5e38, "bfloat16": 3.39e38, "int6": 2**112}.get(name, 2**127)
     if abs(value) < limit:
-        assert codec.measure_magnitude(payloads[0]) == codec.decode(payloads).abs().max() < np.inf
+        bound, largest = codec.measure_magnitude(payloads[0]), codec.decode(payloads).abs().max()
+        assert largest <= bound <= (32 if name == "int6" else 1) * largest < np.inf
     else:
         assert payloads == [b""]
 

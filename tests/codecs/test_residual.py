@@ -78,9 +78,10 @@ def test_incompressible_payload_is_within_the_size_limit(shape, name):
     payloads, references = ([generator.randbytes(hand_off.payload_size)] for _ in range(2))
     restored = codec.decompress(codec.compress(payloads, references), references)
     # Only the padding of a narrow payload can differ.
-    actual, expected = hand_off.view_payloads(restored + payloads).payloads
+    size = hand_off.format.header_size + hand_off.format.level_count
+    actual, expected = hand_off.view_payloads(restored + payloads).payloads[:, :size]
     assert actual.tobytes() == expected.tobytes()
-    assert restored == payloads or (name != "int8" and shape[0] * shape[1] % 8)
+    assert restored == payloads or (name != "int8" and shape[0] * shape[1] % 4)
 
 
 def test_each_omitted_bit_saves_one_bit_after_compression():

@@ -12,7 +12,6 @@ from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.codecs.rotation import draw_bytes
-from stagewise.codecs.stage import BACKWARD_UPDATE_FACTOR
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
 from stagewise.protocol.parts import Buffer
@@ -24,10 +23,10 @@ HAND_OFF_EXPONENTS = (4, 10, 16, 40, 70, 127, 190, 238, 239, 253, 254, 255)
 """The largest biased exponent in each microbatch."""
 SEED = 2**63 + 1
 EXPECTED_HASHES = {
-    ("hand_off", "float32"): "734b03e216ef69d6",
-    ("hand_off", "bfloat16"): "5328d23e0298d644",
-    ("hand_off", "int8"): "ef48bf1abfbbe494",
-    ("hand_off", "int6"): "c0795f83a67742ca",
+    ("hand_off", "float32"): "fd6fa3f8e17a9be5",
+    ("hand_off", "bfloat16"): "2d033a55c48d5713",
+    ("hand_off", "int8"): "d0a341cbf8cdb9e2",
+    ("hand_off", "int6"): "851a1721b68a0910",
     ("weight_gradient", "float32"): "f38501efb0dde0c2",
     ("weight_gradient", "bfloat16"): "2dd294462264fc9f",
     ("weight_gradient", "int8"): "ffa1f2832abb4ec2",
@@ -70,7 +69,7 @@ def _generate_hand_off_results(name: str, device: torch.device) -> Iterator[Buff
     tensors = rows.view(-1, TOKEN_COUNT, ROW_SIZE).to(device)
     yield from (payloads := codec.encode(tensors))
     operands = (tensors.view(torch.int32) & -1 << MANTISSA_BITS).view(torch.float32)
-    yield from codec.encode(tensors, operands, BACKWARD_UPDATE_FACTOR)
+    yield from codec.encode(tensors, operands, update_factor=6)
     size = codec.payload_size
     hostile = [draw_bytes(name, size), *(bytes([byte, 0] * size)[:size] for byte in (0x7F, 0x80))]
     yield view_bytes(codec.decode([*filter(None, payloads), *hostile, b"\xff" * size], device))

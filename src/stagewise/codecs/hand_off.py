@@ -74,8 +74,6 @@ class HandOffCodec:
         The levels of an `int6` block span at least `update_factor` times its update: the smaller of
         the block and its difference from `operands`. The decoder does not need `operands`.
         """
-        if self.name != "int6":
-            operands, update_factor = None, 1
         if operands is not None and operands.shape != tensors.shape:
             raise ValueError(f"operands have shape {operands.shape}, expected {tensors.shape}")
         batch_size, *shape = tensors.shape
@@ -99,10 +97,7 @@ class HandOffCodec:
     def encode_with_torch(
         self, tensors: Tensor, operands: Tensor | None = None, update_factor: int = 1
     ) -> list[bytes]:
-        """The definition of `encode`, for a batch on any device that is not empty.
-
-        Only `int6` takes `operands` and an `update_factor`.
-        """
+        """The definition of `encode`, for a batch on any device that is not empty."""
         rows = tensors.detach().float().contiguous().flatten(1)
         if self.name in FLOAT_TYPES:
             return encode_floats_with_torch(rows, self.name)

@@ -65,10 +65,12 @@ def encode_rows(
 
     blocks = create_blocks(values)
     peaks = update_peaks = _compute_magnitudes(blocks).amax(2)
-    if operands is not None:
+    ranges = peaks.view(torch.float32)
+    if is_narrow and operands is not None:
         updates = create_blocks(_flush_values(values - operands, MIN_MAGNITUDE_BITS[is_narrow]))
         update_peaks = peaks.minimum(_compute_magnitudes(updates).amax(2))
-    ranges = peaks.view(torch.float32).maximum(update_peaks.view(torch.float32) * update_factor)
+    if is_narrow:
+        ranges = ranges.maximum(update_peaks.view(torch.float32) * update_factor)
     # Rounding a scale up to bfloat16 keeps every quotient within its limit.
     exact_scales = ranges * float(np.float32(1 / MAX_QUOTIENTS[is_narrow]))
     codes = exact_scales.view(torch.int32) + 0xFFFF >> 16

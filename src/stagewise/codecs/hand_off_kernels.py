@@ -230,12 +230,13 @@ def encode_record(
         source, subtrahend = values[start:], operand[start:]
         _create_blocks(tile, source, start, indices, rotation_size)
         peaks = update_peaks = find_block_maxima(tile.reshape(shape))
-        if len(operand):
+        if is_narrow and len(operand):
             for offset in range(size):
                 differences[offset] = _flush_value(source[offset], min_bits) - subtrahend[offset]
             _create_blocks(updates, differences, start, indices, rotation_size)
             update_peaks = find_block_maxima(updates.reshape(shape))
-        _select_scales(peaks, update_peaks, update_factor, MAX_QUOTIENTS[is_narrow], scales[first:])
+        factor = update_factor if is_narrow else 1
+        _select_scales(peaks, update_peaks, factor, MAX_QUOTIENTS[is_narrow], scales[first:])
         offset = dither_offset + start if is_narrow else -1
         _quantize_blocks(tile.reshape(shape), scales[first:], offset, levels[first:].reshape(-1))
     return True

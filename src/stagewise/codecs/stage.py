@@ -20,7 +20,7 @@ from stagewise.config import CompressionConfig
 from stagewise.model.labels import mark_counted
 from stagewise.model.layout import StageLayout
 
-FORWARD_UPDATE_FACTOR, BACKWARD_UPDATE_FACTOR = 2, 6
+FORWARD_UPDATE_FACTOR, BACKWARD_UPDATE_FACTOR = 2, 4
 """The noise of an `int6` result is at least this many times 2.5% of its update. Doubling a factor
 saves one bit. Backward noise averages out over a step, and forward noise raises the loss."""
 
@@ -71,8 +71,8 @@ class StageCodecs:
         is_counted = torch.from_numpy(mark_counted(decode_tokens(labels)))
         return (self.decode_outputs(outputs) * is_counted).mean(1)
 
-    def encode_outputs(self, outputs: Tensor, inputs: Tensor) -> list[bytes]:
-        """`inputs` is the task's result of `decode_inputs`."""
+    def encode_outputs(self, outputs: Tensor, inputs: Tensor | None = None) -> list[bytes]:
+        """`inputs` is the task's result of `decode_inputs`. Without it, all is the update."""
         if self.layout.is_last:
             return self._loss.encode(outputs.unsqueeze(-1))
         operands = None if self.layout.is_first else inputs
@@ -87,7 +87,7 @@ class StageCodecs:
         return None if self.layout.is_last else self.hand_off.decode(payloads, self.device)
 
     def encode_input_gradients(
-        self, gradients: Tensor, output_gradients: Tensor | None
+        self, gradients: Tensor, output_gradients: Tensor | None = None
     ) -> list[bytes]:
         return self.hand_off.encode(gradients, output_gradients, BACKWARD_UPDATE_FACTOR)
 
