@@ -20,7 +20,7 @@ from stagewise.config import CompressionConfig
 from stagewise.model.labels import mark_counted
 from stagewise.model.layout import StageLayout
 
-FORWARD_UPDATE_FACTOR, BACKWARD_UPDATE_FACTOR = 2, 4
+FORWARD_UPDATE_FACTOR, BACKWARD_UPDATE_FACTOR = 2, 5
 """The noise of an `int6` result is at least this many times 2.5% of its update. Doubling a factor
 saves one bit. Backward noise averages out over a step, and forward noise raises the loss."""
 

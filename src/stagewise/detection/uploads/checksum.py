@@ -3,7 +3,8 @@
 Rotating the residual stream leaves a pre-norm stage unchanged. So for any input, the antisymmetric
 part of `yᵀ·gy - xᵀ·gx` equals that of `Σ W_inᵀ·dW_in + Σ W_out·dW_outᵀ`. Both sides are evaluated
 on a secret range of channels, and the upload's side is regressed on the hand-offs' side. The slope
-is 1 for the true gradient, 2 for a doubled one, and 0 for zeros or noise.
+is 1 for the true gradient, 2 for a doubled one, and 0 for zeros or noise. Another gradient can
+have a slope of 1 by chance, but leaves a residual.
 """
 
 import math
@@ -40,6 +41,10 @@ OUTLIER_DEVIATION, VIOLATION_DEVIATION, ERROR_MULTIPLE = 0.02, 0.1, 5.0
 """The thresholds of the slope's distance from 1. Each is widened by this multiple of its error."""
 DAMPED_DEVIATION = 0.4
 """Replaces `VIOLATION_DEVIATION` if a tiny token's gradient is damped. Honest slopes reach 1.3."""
+MAX_RELATIVE_RESIDUAL = 0.25
+"""A larger `SlopeFit.relative_residual` is a violation, unless a gradient is damped."""
+HONEST_NOISE_RATIO = 8.0
+"""The part of a residual that the noise may explain. Honest uploads have reached 4.7."""
 SIGNIFICANT_ERROR_MULTIPLE = 2.0
 """Replaces `ERROR_MULTIPLE` for `Flag.is_significant`."""
 MAX_CONFIRMED_ERROR, MAX_NOISE_RATIO = 0.2, 4.0
@@ -58,6 +63,8 @@ class SlopeFit(NamedTuple):
     """The fraction of the hand-offs' side that is rounding noise, which lowers the slope."""
     noise_ratio: float
     """The energy of the residual over that of both codecs' noise."""
+    relative_residual: float
+    """The norm of the residual beyond `HONEST_NOISE_RATIO`, over that of the hand-offs' side."""
 
 
 class _Side(NamedTuple):
@@ -119,9 +126,15 @@ class UploadChecksum:
         is_precise = max(deviation, error) < MAX_CONFIRMED_ERROR
         if is_precise and excess < OUTLIER_DEVIATION and fit.noise_ratio < MAX_NOISE_RATIO:
             return None
+        is_damped = self._has_damped_gradient(inputs)
+        is_violation = excess > (DAMPED_DEVIATION if is_damped else VIOLATION_DEVIATION)
+        if fit.relative_residual > MAX_RELATIVE_RESIDUAL and not (is_damped or is_violation):
+            detail = (
+                f"the upload's residual is {fit.relative_residual:.3g} times its hand-offs' side"
+            )
+            return Flag(True, f"{detail}, expected at most {MAX_RELATIVE_RESIDUAL}", True)
         return Flag(
-            excess
-            > (DAMPED_DEVIATION if self._has_damped_gradient(inputs) else VIOLATION_DEVIATION),
+            is_violation,
             f"the upload's slope on its hand-offs is {fit.slope:.3g} ± {error:.2g}, expected 1",
             deviation - SIGNIFICANT_ERROR_MULTIPLE * error > VIOLATION_DEVIATION,
         )
@@ -141,7 +154,7 @@ class UploadChecksum:
         upload, is_usable = self._sum_upload(decoder)
         matrices = np.array([*hand_offs, *upload, dither])[:, is_usable][:, :, is_usable]
         if not (matrices.size and np.isfinite(matrices).all()):
-            return SlopeFit(math.nan, math.nan, math.nan, math.nan)
+            return SlopeFit(*[math.nan] * len(SlopeFit._fields))
         expected, rounding_covariance, actual, upload_covariance, dither_covariance = matrices
         noise_fraction = codec_error**2 / (1 + codec_error**2) + ARITHMETIC_VARIANCE
         # In this basis, the entries of the antisymmetric noise are uncorrelated.
@@ -167,6 +180,7 @@ class UploadChecksum:
             float(np.sqrt(2 * max(noise_ratio, 1) * (energy + 2 * dither_energy)) / energy),
             float(rounding_energy / energy),
             float(noise_ratio),
+            float(np.sqrt(max(noise_ratio - HONEST_NOISE_RATIO, 0) / np.square(expected).mean())),
         )
 
     def _has_damped_gradient(self, inputs: Sequence[bytes]) -> bool:
