@@ -32,24 +32,51 @@ def test_size_and_noise_match_the_declared_values(name, shape, magnitude):
     assert torch.equal(tensors, original)
 
 
-def test_massive_activations_do_not_add_noise_to_their_neighbours():
+@pytest.mark.parametrize(("name", "max_error"), [("int8", 0.02), ("int6", 0.15)])
+def test_massive_activations_do_not_add_noise_to_their_neighbours(name, max_error):
     tensors = create_tensors(32, 576)
     tensors[:, 0, [100, 260, 507]] = 4800.0
-    assert (round_trip("int8", tensors) - tensors).abs().max() < 0.02
+    assert (round_trip(name, tensors) - tensors).abs().max() < max_error
 
 
-@pytest.mark.parametrize("name", ["int6"])
-def test_update_of_a_fifth_of_a_step_survives_rounding(name):
-    inputs = round_trip(name, create_tensors(128, 576))
-    updates = 0.7 * HandOffCodec(name, 1, 1).relative_error * inputs.roll(1, 0)
-    decoded = round_trip(name, inputs + updates) - inputs
+def test_update_of_a_fifth_of_a_step_survives_rounding():
+    inputs = round_trip("int6", create_tensors(128, 576))
+    updates = 0.7 * HandOffCodec("int6", 1, 1).relative_error * inputs.roll(1, 0)
+    decoded = round_trip("int6", inputs + updates) - inputs
     assert (decoded * updates).sum() / updates.square().sum() == pytest.approx(1, abs=0.08)
 
 
-@pytest.mark.parametrize("name", ["int6"])
-def test_dithering_has_no_offset_and_no_shrinkage(name):
+def test_rotation_limits_the_noise_from_large_channels():
+    tensors = create_tensors(32, 576)
+    tensors[..., ::64] = 20
+    errors = round_trip("int6", tensors) - tensors
+    assert errors.norm() / tensors.norm() < HandOffCodec("int6", 1, 1).relative_error
+
+
+@pytest.mark.parametrize(("update_size", "noise_factor"), [(0, 1), (0.1, 1), (0.5, 2.5), (9, 5)])
+def test_noise_follows_the_update_and_is_known_from_the_payload(update_size, noise_factor):
+    codec, tensors = HandOffCodec("int6", 32, 256), create_tensors()
+    payloads = codec.encode(tensors, tensors + update_size * tensors.roll(1, 0), update_factor=5)
+    error = (codec.decode(payloads) - tensors).std()
+    assert error == pytest.approx(noise_factor * codec.relative_error, rel=0.1)
+    predicted = np.square(codec.measure_dither(payloads, slice(None))).mean() ** 0.5
+    assert error == pytest.approx(predicted, rel=0.01)
+
+
+def test_errors_of_equal_tokens_average_out():
+    tensors = create_tensors(1, 64).expand(3, 4096, 64)
+    errors = round_trip("int6", tensors) - tensors
+    assert errors.mean(1).std() < 2.5 * errors.std() / 4096**0.5
+
+
+def test_operands_of_another_shape_are_refused():
+    with pytest.raises(ValueError, match="operands have shape"):
+        HandOffCodec("int6", 32, 256).encode(create_tensors(), create_tensors(31))
+
+
+def test_dithering_has_no_offset_and_no_shrinkage():
     tensors = create_tensors(512, 576).abs()
-    errors = round_trip(name, tensors) - tensors
+    errors = round_trip("int6", tensors) - tensors
     assert errors.mean().abs() < 2e-4
     assert (errors * tensors).mean().abs() < 2e-4
 
@@ -66,7 +93,7 @@ def test_zeros_stay_zeros(name):
     tensors = create_tensors()
     tensors[0] = 0
     tensors[2, ::3] = 0
-    if name not in ("int6",):
+    if name != "int6":
         tensors[1, :, ::3] = 0
     assert not round_trip(name, tensors)[tensors == 0].any()
 

@@ -10,6 +10,9 @@ import zstandard
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.hand_off import INTEGER_CODECS, HandOffCodec
 from stagewise.codecs.residual import ResidualCodec
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import CompressionConfig, ModelConfig
+from stagewise.model.layout import create_layout
 
 SHAPE = (32, 256)
 HAND_OFF = HandOffCodec("int8", *SHAPE)
@@ -82,6 +85,37 @@ def test_incompressible_payload_is_within_the_size_limit(shape, name):
     actual, expected = hand_off.view_payloads(restored + payloads).payloads[:, :size]
     assert actual.tobytes() == expected.tobytes()
     assert restored == payloads or (name != "int8" and shape[0] * shape[1] % 4)
+
+
+@pytest.mark.parametrize(
+    ("stage_index", "is_forward", "update_size", "max_bit_count"),
+    [
+        (1, True, 0.2, 4.0),
+        (1, False, 0.05, 2.4),
+        (1, False, 0.2, 3.8),
+        (1, False, 1, 3.8),
+        (0, True, 1, 6.1),
+        (2, False, 1, 3.8),
+    ],
+)
+def test_default_results_are_small(stage_index, is_forward, update_size, max_bit_count):
+    model = ModelConfig(stage_count=3, layer_count=3, sequence_length=32, hidden_size=256)
+    codecs = StageCodecs(create_layout(model, stage_index), CompressionConfig())
+    values, updates = torch.randn(2, 1, *SHAPE, generator=torch.Generator().manual_seed(0))
+    operands = codecs.hand_off.decode(references := codecs.hand_off.encode(values))
+    results = operands + update_size * updates
+    if stage_index != 1:
+        operands, references = None, [b"token IDs" if is_forward else b""]
+    encode_results = codecs.encode_outputs if is_forward else codecs.encode_input_gradients
+    payloads = encode_results(results, operands)
+    compressed = codecs.residual.compress(payloads, references)
+    assert 8 * len(compressed[0]) / results.numel() < max_bit_count
+    assert codecs.residual.decompress(compressed, references) == payloads
+
+
+def test_losses_are_not_compressed():
+    codec, losses, inputs = ResidualCodec(HAND_OFF, is_last=True), [bytes(128)], [b"input"]
+    assert codec.compress(losses, inputs) == codec.decompress(losses, inputs) == losses
 
 
 def test_each_omitted_bit_saves_one_bit_after_compression():

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from stagewise.config import CompressionConfig, ModelConfig, OptimizerConfig, RunConfig
+from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.detection.uploads.magnitude import measure_upload
@@ -50,10 +50,23 @@ def test_gross_upload_is_a_violation(stage_index, name):
     assert batch.evaluate_upload(CORRUPTIONS[name](gradient), SHARE_SIZE, "int2").is_violation
 
 
-@pytest.mark.parametrize("name", ["int6"])
-def test_dither_as_large_as_the_update_hides_no_gross_upload(name):
+@STAGE_CASES
+def test_sum_with_another_gradient_is_a_violation_at_any_scale(stage_index):
+    batch, gradient = get_share(stage_index)
+    other = batch.compute_gradient([3]) - batch.compute_gradient([4])
+    for factor in np.linspace(0.5, 1.5, 11):
+        assert batch.evaluate_upload(factor * (gradient + other), SHARE_SIZE, "int4").is_violation
+
+
+def test_share_of_equal_samples_is_confirmed():
+    [batches] = run_steps(RunConfig(model=MODEL), 1, lambda samples: samples[:1].repeat(32, 0))
+    for batch in batches:
+        assert batch.evaluate_upload(batch.compute_gradient(range(32)), 32, "float32") is None
+
+
+def test_dither_as_large_as_the_update_hides_no_gross_upload():
     model = ModelConfig(stage_count=8, layer_count=8, hidden_size=32, intermediate_size=64)
-    [batches] = run_steps(RunConfig(model=model, compression=CompressionConfig(hand_off=name)), 1)
+    [batches] = run_steps(RunConfig(model=model), 1)
     for batch in batches[1:-1]:
         gradient = batch.compute_gradient([0])
         assert batch.evaluate_upload(gradient, 1, "int4") is None

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from stagewise.detection.hand_offs.baseline import fit_predictor, update_moments
-from stagewise.detection.hand_offs.features import (
+from stagewise.detection.hand_offs.features import MIN_ROUNDING_ENERGY, (
     ENERGY_EPSILON,
     SLOPE_PRIOR_FRACTION,
     Feature,
@@ -37,7 +37,7 @@ def compute_expected_features(reference, output, predictor):
     noise_energy = predictor.error_floor * token_count
     energy = gram.trace() + SLOPE_PRIOR_FRACTION * noise_energy
     slope = (cross.trace() + SLOPE_PRIOR_FRACTION * noise_energy) / energy
-    update_energy = np.square(y - x).sum(1).mean() + predictor.rounding_energy
+    update_energy = np.square(y - x).sum(1).mean() + MIN_ROUNDING_ENERGY
     features = {
         Feature.SLOPE: slope,
         Feature.GAIN: np.log(energies[1] / energies[0]).mean() / 2,

@@ -97,9 +97,12 @@ def test_end_stage_has_violations_only_if_most_results_deviate(stage_index, is_f
     assert len(select_violations(find(len(COHORT), sorted(COHORT)))) > len(COHORT) / 2
 
 
-def test_cohort_that_skips_its_stage_is_violations():
+@pytest.mark.parametrize("encodes_again", [False, True])
+def test_cohort_that_skips_its_stage_is_violations(encodes_again):
     batch, inspector = get_steps()[12][1]
-    flags = dataclasses.replace(batch, outputs=batch.inputs).find_flags(inspector, WORKER_IDS, True)
+    skipped = dataclasses.replace(batch, outputs=batch.inputs)
+    skipped = skipped.corrupt_results(torch.clone, encodes_again * len(COHORT), True)
+    flags = skipped.find_flags(inspector, WORKER_IDS, True)
     assert len(select_violations(flags)) > len(COHORT) / 2
     assert all("update size" in flag.detail for flag in flags.values())
 

@@ -53,14 +53,14 @@ class HandOffCodec:
         self._element_count = token_count * hidden_size
         if name not in RELATIVE_ERRORS:
             raise ValueError(f"unknown hand-off codec {name!r}")
-        self.relative_error = RELATIVE_ERRORS[name]
+        self.relative_error, self.has_dither = RELATIVE_ERRORS[name], name == "int6"
         if name in FLOAT_TYPES:
             self.payload_size = self._element_count * FLOAT_TYPES[name].itemsize
             return
         block_size = select_block_size(hidden_size, MAX_BLOCK_SIZE)
         self._block_shape = (self._element_count // block_size, block_size)
         self._outlier_count = max(self._element_count // ELEMENTS_PER_OUTLIER[name], 1)
-        self.format = RecordFormat(self._block_shape, self._outlier_count, name == "int6")
+        self.format = RecordFormat(self._block_shape, self._outlier_count, self.has_dither)
         self.record_type = self.format.payload_type
         """The fields of a payload."""
         self.payload_size = self.record_type.itemsize

@@ -58,12 +58,12 @@ class Predictor:
     """[2 * sketch, sketch]: maps a row to the whitened error of the linear prediction."""
     error_offset: np.ndarray
     """[sketch]: the mean of `row @ error_matrix`."""
-    rounding_energy: float
-    """The energy of rounding noise, as a fraction of a token's."""
     error_floor: float
     """The energy of rounding noise after whitening."""
     token_floor: float
     """This fraction of the reference's mean token energy is added to each token's energy."""
+    dither_energy: float = 0.0
+    """What the codec adds to an update of zero, as a fraction of a token's energy."""
 
 
 def _add_ridge(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
@@ -154,5 +154,4 @@ def fit_predictor(
         error_offset=(means @ update_to_residual @ error_whitener).astype(np.float32),
         error_floor=float(rounding_energy * np.square(error_whitener).sum() / size),
         token_floor=token_floor,
-        rounding_energy=rounding_energy,
     )

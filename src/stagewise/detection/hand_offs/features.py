@@ -25,6 +25,8 @@ from stagewise.jit import compile_kernel
 
 RETAINED_TOKEN_COUNT = 64
 ENERGY_EPSILON = np.float32(1e-36)
+MIN_ROUNDING_ENERGY = 1e-4
+"""A floor of the noise in every feature, as a fraction of a token's energy."""
 SLOPE_PRIOR_FRACTION = 0.1
 """A reference that varies less than this fraction of the rounding noise has a slope near 1."""
 SINGLE_TOKEN_SLOPE_ERROR = 2.0
@@ -40,7 +42,7 @@ class Feature(IntEnum):
     GAIN = 1
     """The mean over tokens of the log ratio of the output's norm to the reference's."""
     UPDATE_SIZE = 2
-    """The log RMS of the output minus the reference."""
+    """The log RMS of the output minus the reference, without the codec's dither."""
     WORST_ERROR = 3
     """The log norm of the whitened error of the baseline's prediction, for the worst token."""
     SLOPE_ERROR = 4
@@ -75,7 +77,7 @@ def measure_hand_offs(
         references,
         outputs,
         predictor.token_floor,
-        predictor.rounding_energy,
+        predictor.dither_energy,
         predictor.error_floor,
         predictor.error_matrix,
         predictor.error_offset,
@@ -149,7 +151,7 @@ def _normalize_tokens(
     references: np.ndarray,
     outputs: np.ndarray,
     token_floor: float,
-    rounding_energy: float,
+    dither_energy: float,
     rows: np.ndarray,
     features: np.ndarray,
 ) -> None:
@@ -169,7 +171,8 @@ def _normalize_tokens(
         log_reference_sum += np.log(reference_energy)
         log_output_sum += np.log(output_energy)
     features[Feature.GAIN.value] = 0.5 * (log_output_sum - log_reference_sum) / token_count
-    features[Feature.UPDATE_SIZE.value] = 0.5 * np.log(update_sum / token_count + rounding_energy)
+    update_energy = max(update_sum / token_count - dither_energy, 0.0)
+    features[Feature.UPDATE_SIZE.value] = 0.5 * np.log(update_energy + MIN_ROUNDING_ENERGY)
     features[Feature.INPUT_SIZE.value] = 0.5 * log_reference_sum / token_count
 
 
@@ -259,7 +262,7 @@ def _measure_batch(
     references: np.ndarray,
     outputs: np.ndarray,
     token_floor: float,
-    rounding_energy: float,
+    dither_energy: float,
     error_floor: float,
     error_matrix: np.ndarray,
     error_offset: np.ndarray,
@@ -270,6 +273,6 @@ def _measure_batch(
     """Finish each hand-off while its rows are in the cache."""
     for index in range(len(rows)):
         reference, output, row = references[index], outputs[index], features[index]
-        _normalize_tokens(reference, output, token_floor, rounding_energy, rows[index], row)
+        _normalize_tokens(reference, output, token_floor, dither_energy, rows[index], row)
         _measure_worst_error(rows[index], error_matrix, error_offset, error_floor, row)
         _measure_slope(rows[index], update_whitener, error_floor, row)

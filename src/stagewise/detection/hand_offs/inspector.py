@@ -21,6 +21,7 @@ from stagewise.detection.hand_offs.baseline import (
 )
 from stagewise.detection.hand_offs.cohort import compute_statistics, group_rows
 from stagewise.detection.hand_offs.features import (
+    MIN_ROUNDING_ENERGY,
     Feature,
     Measurements,
     compute_min_slope_errors,
@@ -48,8 +49,6 @@ from stagewise.detection.hand_offs.sketch import Sketcher, Tables, create_projec
 from stagewise.model.labels import get_token_ids, mark_counted
 from stagewise.model.layout import StageLayout
 
-MIN_ROUNDING_ENERGY = 1e-4
-"""A floor of the noise in every feature, as a fraction of a token's energy."""
 FORWARD_TOKEN_FLOOR, BACKWARD_TOKEN_FLOOR = 1e-9, 0.03
 """A token with almost no gradient of its own receives some through attention, and weighs less."""
 MAX_BASELINE_MICROBATCHES = 24
@@ -84,6 +83,7 @@ class Inspector:
         )
         codec = HandOffCodec(hand_off_codec, 1, layout.model.hidden_size)
         self._rounding_energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
+        self._dither_energy = codec.relative_error**2 * codec.has_dither
         self._forward_predictor = self._fit_predictor(baselines[0].moments, is_forward=True)
         self._backward_predictor = self._fit_predictor(baselines[1].moments, is_forward=False)
 
@@ -236,8 +236,7 @@ class Inspector:
         size = min(self._layout.model.hidden_size, WIDTH)
         token_floor = FORWARD_TOKEN_FLOOR if is_forward else BACKWARD_TOKEN_FLOOR
         predictor = fit_predictor(moments, size, token_floor, self._rounding_energy)
-        # Each noisier codec dithers, so its noise is part of every honest update already.
-        return dataclasses.replace(predictor, rounding_energy=MIN_ROUNDING_ENERGY)
+        return dataclasses.replace(predictor, dither_energy=self._dither_energy)
 
     def _select_statistics(
         self, features: np.ndarray, worker_ids: list[int], is_forward: bool

@@ -216,7 +216,7 @@ class UploadChecksum:
             product += sign * (activations.T @ gradients)
             covariance += _estimate_rounding_covariance(activations, gradients)
             covariance += _estimate_rounding_covariance(gradients, activations)
-            if (codec := self._codecs.hand_off).name == "int6":
+            if (codec := self._codecs.hand_off).has_dither:
                 operands = gradients if sign > 0 else activations
                 results = activation_payloads if sign > 0 else gradient_payloads
                 terms = operands * codec.measure_dither(results, self._channels)[:, None]
