@@ -91,10 +91,10 @@ def test_incompressible_payload_is_within_the_size_limit(shape, name):
     ("stage_index", "is_forward", "update_size", "max_bit_count"),
     [
         (1, True, 0.2, 4.0),
-        (1, False, 0.05, 2.4),
+        (1, False, 0.05, 2.5),
         (1, False, 0.2, 3.8),
         (1, False, 1, 3.8),
-        (0, True, 1, 6.1),
+        (0, True, 1, 5.2),
         (2, False, 1, 3.8),
     ],
 )

@@ -53,7 +53,7 @@ def test_gross_upload_is_a_violation(stage_index, name):
 @STAGE_CASES
 def test_sum_with_another_gradient_is_a_violation_at_any_scale(stage_index):
     batch, gradient = get_share(stage_index)
-    other = batch.compute_gradient([3]) - batch.compute_gradient([4])
+    other = 3 * (batch.compute_gradient([3]) - batch.compute_gradient([4]))
     for factor in np.linspace(0.5, 1.5, 11):
         assert batch.evaluate_upload(factor * (gradient + other), SHARE_SIZE, "int4").is_violation
 

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from stagewise.detection.hand_offs.baseline import fit_predictor, update_moments
-from stagewise.detection.hand_offs.features import MIN_ROUNDING_ENERGY, (
+from stagewise.detection.hand_offs.features import (
     ENERGY_EPSILON,
+    MIN_ROUNDING_ENERGY,
     SLOPE_PRIOR_FRACTION,
     Feature,
     measure_hand_offs,
