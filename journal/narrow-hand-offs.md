@@ -1,5 +1,7 @@
 # Hand-offs of 6 bits
 
+[Update-relative steps](update-relative-steps.md) has the `int6` that became the default, and corrects the diagnosis below. `int7` is gone.
+
 ## Problem
 
 A hand-off crosses a slow uplink once, and the verifier's link six times: to the next verifier, its worker and four auditors. The plan was that a worker sends

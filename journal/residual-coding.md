@@ -1,5 +1,7 @@
 # Lossless coding of results
 
+The prediction has [since changed](update-relative-steps.md#what-else-changed), and the end stages compress too.
+
 ## Problem
 
 On `home`, the flow took 2.35 s of a 3.6 s step. Most of that was 30 results in sequence on
