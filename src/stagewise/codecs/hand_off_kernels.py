@@ -222,7 +222,7 @@ def encode_record(
     dither_offset = compute_dither_offset(outlier_values.view(np.uint8))
     buffers = np.empty((3, TILE_BLOCK_COUNT * MAX_BLOCK_SIZE), np.float32)
     for first in range(0, len(blocks), TILE_BLOCK_COUNT):
-        shape = min(TILE_BLOCK_COUNT, len(blocks) - first), blocks.shape[1]
+        shape = min(TILE_BLOCK_COUNT, len(blocks) - first), levels.shape[1]
         start, size = first * shape[1], shape[0] * shape[1]
         tile, differences, updates = buffers[0, :size], buffers[1, :size], buffers[2, :size]
         count = _count_leading(outlier_indices, start + size)
