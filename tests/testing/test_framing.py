@@ -135,12 +135,22 @@ def test_stage_whose_workers_all_have_a_strike_commits(monkeypatch):
 def test_refuted_worker_costs_only_its_own_microbatches(monkeypatch):
     """Each of its backward tasks goes to another peer."""
     monkeypatch.setattr(StageTasks, "count_transferable", lambda *arguments: 1)
+    first_worker_ids, request_forward = {}, StageTasks.request_forward
+
+    def record_forward(tasks, work_items):
+        for work in work_items:
+            if tasks.codecs.layout.is_first and not (tasks.accepts_digests or work.is_held_out):
+                first_worker_ids.setdefault(work.microbatch, work.link.worker_id)
+        return request_forward(tasks, work_items)
+
+    monkeypatch.setattr(StageTasks, "request_forward", record_forward)
     with create_harness("model.stage_count=2", "model.layer_count=2") as harness:
         harness.add_attacks(["unchecked_scale,factor=1.01,stage=0,reviewer=honest"])
         assert harness.run_attempt()
     [attacker] = [item for item in harness.get_worker_records() if item.attack]
     assert (attacker.first_attack_step, attacker.corrupted_microbatch_count) == (0, 0)
-    assert 24 <= harness.totals.committed_by_kind.total() < 32
+    names = [harness.totals.state.workers[item].invitation_id for item in first_worker_ids.values()]
+    assert harness.totals.committed_by_kind.total() == 32 - names.count(attacker.name) < 32
 
 
 def test_cancelling_gradients_cost_only_their_senders(penalized_stages):
