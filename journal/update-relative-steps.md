@@ -67,6 +67,10 @@ The largest finite honest ratio was 4.7 in 1,770 uploads of 24 `extreme` configu
 In one of those configurations, of hidden size 16, the updates did drown, and honest uploads were outliers.
 A hostile neighbour might use the new rule: huge cancelling gradients outside the secret channels of a wide first stage are untested.
 
+With the final factors, `small_stages.py` without audits committed 9 wrong uploads in 4 of the 40 runs of 3 attackers from step 0, three of them constant.
+So the 2 above was a lucky run, or the factor matters. In 60 `usual` configurations no honest result was a violation. Against release 0.5.0, the rates for
+another sample's hand-offs and losses are 3 to 5 points lower, and the other rates at most 3. No `int8` run of the same code shows whether the codec causes that.
+
 ## What else changed
 
 - **The prediction encodes the decoded operand** with the result's outliers, scales and dither. Rescaling its levels no longer works, because an outlier of only one side spreads over a rotated block.
