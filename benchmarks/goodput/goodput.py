@@ -47,12 +47,20 @@ def count_distinct_workers(commits: list[Commit], roles: list[str]) -> float:
     )
 
 
+def read_ledger(directory: Path) -> list[AnyRecord]:
+    return list(read_records(directory / "nodes" / "coordinator-0", 0))
+
+
+def select_timed_commits(records: list[AnyRecord], warmup_step_count: int) -> list[Commit]:
+    """The last steps are faster, because no new attempt competes with them."""
+    commits = [record for record in records if isinstance(record, Commit)][warmup_step_count:]
+    return commits[: len(commits) - commits[-1].staleness]
+
+
 def summarize_run(directory: Path, warmup_step_count: int) -> dict:
     summary = json.loads((directory / "summary.json").read_text())
-    records = list(read_records(directory / "nodes" / "coordinator-0", 0))
-    commits = [record for record in records if isinstance(record, Commit)][warmup_step_count:]
-    # The last steps are faster, because no new attempt competes with them.
-    commits = commits[: len(commits) - commits[-1].staleness]
+    records = read_ledger(directory)
+    commits = select_timed_commits(records, warmup_step_count)
     step_seconds = [end.unix_time - start.unix_time for start, end in itertools.pairwise(commits)]
     workers = summary["workers"]
     attackers = [worker for worker in workers if worker["attack"]]
@@ -91,19 +99,24 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
             if not workers[decision.worker_id]["attack"]
         ],
         "validation_loss": summary["validation_loss"],
+        "verifier_sent_megabytes": (summary["verifier_sent_bytes_per_step"] or 0) / 1e6,
     }
     return {key: round(v, 4) if isinstance(v, float) else v for key, v in result.items()}
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+def run_cluster(arguments: list[str]) -> None:
+    command = [sys.executable, "-m", "stagewise", *arguments]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def main(run_cluster=run_cluster, summarize_run=summarize_run, description=__doc__) -> None:
+    parser = argparse.ArgumentParser(description=description, allow_abbrev=False)
     parser.add_argument("--warmup-steps", type=int, default=5)
     parser.add_argument("--run-dir", type=Path, help="keep the run in this directory")
     options, local_arguments = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = options.run_dir or Path(temporary_directory, "run")
-        command = [sys.executable, "-m", "stagewise", "local", "--run-dir", str(directory)]
-        subprocess.run([*command, *local_arguments], check=True, stdout=subprocess.DEVNULL)
+        run_cluster(["local", "--run-dir", str(directory), *local_arguments])
         result = summarize_run(directory, options.warmup_steps)
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     result["cpu_seconds"] = round(usage.ru_utime + usage.ru_stime)

@@ -8,6 +8,7 @@ their time, and a verifier's other work is free. Prints one JSON line, in second
 """
 
 import argparse
+import asyncio
 import functools
 import gc
 import json
@@ -17,10 +18,10 @@ import statistics
 from unittest import mock
 
 from benchmarks.goodput.mixed_links import draw_mixed_link
+from benchmarks.goodput.timeline import Event, Timeline, record_events
 from benchmarks.goodput.virtual.disturbances import Disturbances, add_disturbance_options
 from benchmarks.goodput.virtual.network import EmulatedNetwork
 from benchmarks.goodput.virtual.synthetic import replace_arithmetic
-from benchmarks.goodput.virtual.trace import Trace
 from stagewise.adversaries.specification import parse_attack_spec, place_attacks
 from stagewise.config import RunConfig
 from stagewise.deployment.run_file import load_config
@@ -61,13 +62,16 @@ class TimedHarness(Harness):
             self.commits.append(record)
 
 
-def start_harness(config: RunConfig, options: argparse.Namespace) -> TimedHarness:
+def start_harness(
+    config: RunConfig, options: argparse.Namespace, events: list[Event]
+) -> TimedHarness:
     bytes_per_bit = config.model.sequence_length * config.model.hidden_size / 8
     replace_arithmetic(
         int(options.result_bits * bytes_per_bit),
         options.operand_bits and int(options.operand_bits * bytes_per_bit),
         options.optimizer_seconds * config.local.delay_scale,
     )
+    record_events(events.append, lambda: asyncio.get_running_loop().now)
     harness, seed = TimedHarness(config), config.training.seed
     shape = config.model.stage_count, config.local.workers_per_stage
     if evicted_count := round(options.evicted_fraction * shape[0] * shape[1]):
@@ -88,7 +92,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--warmup-steps", type=int, default=8)
     parser.add_argument("--evicted-fraction", type=float, default=0.1)
     parser.add_argument("--mixed-links", action="store_true", help="see mixed_links.py")
-    parser.add_argument("--result-bits", type=float, default=6.9, help="for each value, compressed")
+    parser.add_argument("--result-bits", type=float, default=4.0, help="for each value, compressed")
     parser.add_argument("--operand-bits", type=float, help="default: those of the hand-off codec")
     parser.add_argument("--optimizer-seconds", type=float, default=3.0, help="of the 7B run")
     parser.add_argument("--trace", action="store_true", help="print a timeline of each stage")
@@ -103,8 +107,8 @@ def main() -> None:
     overrides = [*QUARTER_SPEED, "training.overlap_ramp_steps=0", f"training.seed={options.seed}"]
     config = load_config(preset="home", overrides=overrides + options.set)
     time_scale = 1 / config.local.delay_scale
-    with start_harness(config, options) as harness:
-        trace = Trace(harness.cluster.world.loop, time_scale)
+    events: list[Event] = []
+    with start_harness(config, options, events) as harness:
         Disturbances(harness, options, time_scale)
         harness.run_steps(options.steps)
         previous, *commits = harness.commits[options.warmup_steps - 1 :]
@@ -119,12 +123,12 @@ def main() -> None:
             **phases,
         }
         result = {name: round(time_scale * seconds, 2) for name, seconds in times.items()}
-        result["upload_bits"] = round(trace.compute_upload_bits(commits), 2)
-        result["late_worker_count"] = trace.late_worker_count
+        timeline = Timeline(events, commits, time_scale)
+        result |= timeline.summarize_events()
         if bottleneck := harness.get_status().bottleneck:
             result["bottleneck"] = bottleneck.description
     if options.trace:
-        print(trace.format_table(commits))
+        print(timeline.format_table())
     print(json.dumps(result))
 
 
