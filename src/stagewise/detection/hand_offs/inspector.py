@@ -164,7 +164,8 @@ class Inspector:
         if statistics is not None and weight_change < 1:
             is_loss = self._layout.is_last and is_forward
             compute = compute_loss_widenings if is_loss else compute_widenings
-            widenings = weight_change + compute(features, statistics)
+            # New weights and new data each scale a feature, so their factors multiply.
+            widenings = (1 + weight_change) * (1 + compute(features, statistics)) - 1
             row_flags |= find_baseline_flags(
                 features, worker_ids, statistics, widenings, thresholds
             )
