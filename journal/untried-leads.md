@@ -86,5 +86,4 @@ None has a reproduction or a test, and a later fix may cover some.
 
 | Work | Patch | State |
 |---|---|---|
-| rotated int6 hand-offs as the default | `git diff e2190fe7 5438ce60` | Has its journal entry and measurements. The whole suite has not run on it |
 | BLAKE3 on the GPU, an allocator limit and CUDA graphs | `git diff 29f33224 0f8446d0` | Its hand-off encoder is broken |

@@ -71,6 +71,12 @@ With the final factors, `small_stages.py` without audits committed 9 wrong uploa
 So the 2 above was a lucky run, or the factor matters. In 60 `usual` configurations no honest result was a violation. Against release 0.5.0, the rates for
 another sample's hand-offs and losses are 3 to 5 points lower, and the other rates at most 3. No `int8` run of the same code shows whether the codec causes that.
 
+## A false violation after a change of data
+
+With the new default, `data_changes_and_divergence_give_no_violation[0.1]` failed: the last stage's slope jumped from 0.56 to 2.09 when the data changed, 1.04 times the threshold.
+On six seeds, the largest such ratio was 0.34 to 1.04 with `int6` and 0.32 to 0.79 with `int8`, so the codec mostly drew another trajectory.
+The widenings for new weights and for new data were added, although each scales the feature. They now multiply, which gives 0.30 to 0.90.
+
 ## What else changed
 
 - **The prediction encodes the decoded operand** with the result's outliers, scales and dither. Rescaling its levels no longer works, because an outlier of only one side spreads over a rotated block.
