@@ -7,16 +7,25 @@ from collections.abc import Callable, Iterator
 
 import torch
 from blake3 import blake3
+from msgspec.structs import replace
 from torch import Tensor
 
 from stagewise.deployment.run_file import load_config
 from stagewise.exact import selection
 from stagewise.exact.backend import Backend
 from stagewise.model.initialization import create_initial_weights
+from stagewise.model.labels import DOCUMENT_START_FLAG, UNCOUNTED_FLAG
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.model.passes import PreparedWeights, StagePasses, prepare_weights
 from stagewise.model.reference import run_stage
 
+DIGEST_CASES = (
+    (0, {}, False),
+    (-1, {}, False),
+    (0, {"architecture": "qwen2", "key_value_head_count": 4}, True),
+    (-1, {"architecture": "qwen3", "key_value_head_count": 8}, True),
+)
+"""The stage index, the changes of the model, and whether the labels have flags."""
 ROUND_COUNT = 3
 ROUND_SECONDS = 0.5
 Operands = tuple[Tensor, Tensor | None, Tensor | None]
@@ -46,10 +55,21 @@ def draw_operands(layout: StageLayout, count: int, device: torch.device) -> Oper
     return (inputs, labels, None) if layout.is_last else (inputs, None, gradients * 1e-4)
 
 
-def run_exact_passes(weights: PreparedWeights, operands: Operands, total: Tensor) -> list[Tensor]:
+def draw_flagged_labels(layout: StageLayout, count: int) -> Tensor:
+    """Return labels with documents of about 100 tokens, and a third of the tokens uncounted."""
+    model, generator = layout.model, torch.Generator().manual_seed(1)
+    labels = torch.randint(
+        model.vocabulary_size, (count, model.sequence_length), generator=generator
+    )
+    return labels | DOCUMENT_START_FLAG * (labels % 100 == 0) | UNCOUNTED_FLAG * (labels % 3 == 0)
+
+
+def run_exact_passes(
+    weights: PreparedWeights, operands: Operands, total: Tensor, has_flags: bool = False
+) -> list[Tensor]:
     inputs, labels, gradients = operands
     passes, keys = StagePasses(weights.layout, weights.backend), list(range(len(inputs)))
-    outputs = passes.run_forward(weights, keys, inputs, labels)
+    outputs = passes.run_forward(weights, keys, inputs, labels, has_flags=has_flags)
     input_gradients = passes.run_backward(weights, keys, gradients, flat_total=total)
     return [tensor for tensor in (outputs, input_gradients, total) if tensor is not None]
 
@@ -68,16 +88,27 @@ def compare_digests(options: argparse.Namespace) -> Iterator[dict]:
     start_time = time.perf_counter()
     name = selection.select_backend(options.device).name
     yield {"selected": name, "conformance_seconds": round(time.perf_counter() - start_time, 1)}
-    for stage_index in (0, model.stage_count - 1):
-        layout, digests = create_layout(model, stage_index), {}
+    for stage_index, changes, has_flags in DIGEST_CASES:
+        layout = create_layout(replace(model, **changes), stage_index % model.stage_count)
         flat, operands = create_initial_weights(layout, seed=0), draw_operands(layout, 2, cpu)
+        flat += 1e-3 * flat.roll(len(flat) // 2)  # Biases start at 0, and gains at 1.
+        if has_flags:
+            operands = operands[0], draw_flagged_labels(layout, 2), operands[2]
+        digests = {}
         for backend in (selection.select_backend(cpu), *iterate_backends(options.device)):
             total, digest = torch.zeros_like(flat, device=backend.device), blake3()
-            for result in run_exact_passes(prepare_weights(layout, backend, flat), operands, total):
+            weights = prepare_weights(layout, backend, flat)
+            for result in run_exact_passes(weights, operands, total, has_flags):
                 digest.update(result.cpu().flatten().view(torch.uint8).numpy())
             digests[f"{backend.name} on {backend.device}"] = digest.hexdigest(8)
         is_equal = len(set(digests.values())) == 1 and bool(total.isfinite().all())
-        yield {"stage": stage_index, "passed": is_equal, **digests}
+        yield {
+            "stage": layout.stage_index,
+            **changes,
+            "masks": has_flags,
+            "passed": is_equal,
+            **digests,
+        }
 
 
 def measure_milliseconds(function: Callable, device: torch.device) -> float:

@@ -13,12 +13,13 @@ from stagewise.codecs.replica import hash_weights
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import encode_tokens
 from stagewise.deployment.run_file import load_config
+from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
+from stagewise.numerics.devices import limit_device_memory
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId
-from stagewise.worker.device import create_spare_memory_meter, create_tested_executor
 from stagewise.worker.engine import Engine
 from stagewise.worker.memory import estimate_device_bytes
 
@@ -79,30 +80,38 @@ def measure_requests(engine: Engine, requests: list[Message], device: torch.devi
     return seconds
 
 
+def measure_engine(engine: Engine, steps: list[list[Message]]) -> dict:
+    try:
+        results = [measure_requests(engine, step, engine.device) for step in steps]
+    except torch.OutOfMemoryError as error:
+        return {"passed": False, "error": str(error)[:400]}
+    results = results[-MEASURED_STEP_COUNT:]
+    return {name: [round(step[name], 2) for step in results] for name in results[0]}
+
+
 def measure_stage(options: argparse.Namespace, stage_index: int) -> Iterator[dict]:
     config, device = load_config(preset="7b", overrides=options.set), options.device
-    layout, start_time = create_layout(config.model, stage_index), time.perf_counter()
-    executor = create_tested_executor(layout, str(device))
-    yield {
-        "stage": stage_index,
-        "backend": executor.backend.name,
-        "self_test_seconds": round(time.perf_counter() - start_time, 1),
-        "estimated_gb": round(estimate_device_bytes(layout) / 1e9, 2),
-    }
+    layout = create_layout(config.model, stage_index)
+    executor, required_bytes = StageExecutor(layout, device), estimate_device_bytes(layout)
     steps = create_steps(StageCodecs(layout, config.compression))
-    for meter in (lambda: 0, create_spare_memory_meter(executor)):
-        engine = Engine(layout, config.compression, executor, measure_spare_bytes=meter)
+    steps[0].insert(0, messages.StrikeNotice(options.strikes, "a benchmark"))
+    for spare_bytes in (int(1e9 * size) for size in options.spare_gb):
+        engine = Engine(
+            layout, config.compression, executor, measure_spare_bytes=spare_bytes.__int__
+        )
         gc.collect()
+        sizes = {"required_gb": required_bytes, "spare_gb": spare_bytes}
         if device.type == "cuda":
             torch.cuda.empty_cache()
             torch.cuda.reset_peak_memory_stats()
-        results = [measure_requests(engine, step, device) for step in steps][-MEASURED_STEP_COUNT:]
-        result = {"stage": stage_index, "has_spare_memory": meter() > 0}
-        result |= {name: [round(step[name], 2) for step in results] for name in results[0]}
+            torch.cuda.reset_accumulated_memory_stats()
+            limit_device_memory(device, required_bytes + spare_bytes)
+        result = measure_engine(engine, steps)
         if device.type == "cuda":
-            result["peak_gb"] = round(torch.cuda.max_memory_allocated() / 1e9, 2)
-            result["reserved_gb"] = round(torch.cuda.max_memory_reserved() / 1e9, 2)
-        yield result
+            sizes["peak_gb"] = torch.cuda.max_memory_allocated()
+            sizes["reserved_gb"] = torch.cuda.max_memory_reserved()
+            result["cache_release_count"] = torch.cuda.memory_stats()["num_alloc_retries"]
+        yield {"stage": stage_index} | {k: round(v / 1e9, 2) for k, v in sizes.items()} | result
 
 
 def measure_steps(options: argparse.Namespace) -> Iterator[dict]:

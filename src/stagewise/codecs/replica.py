@@ -12,7 +12,7 @@ import copy
 import dataclasses
 import functools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import blake3
 import numpy as np
@@ -37,7 +37,7 @@ from stagewise.exact.selection import supports_triton
 from stagewise.jit import compile_kernel, create_input_type
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.numerics.buffers import allocate_floats, concatenate_buffers
-from stagewise.numerics.devices import allocate_on_device
+from stagewise.numerics.devices import allocate_on_device, copy_to_host
 from stagewise.numerics.parallel import get_thread_count
 from stagewise.protocol.parts import Buffer
 
@@ -60,6 +60,28 @@ def hash_weights(flat: Tensor) -> str:
     data = view_bytes(flat)
     thread_count = get_thread_count() if len(data) >= PARALLEL_HASH_MIN_BYTES else 1
     return blake3.blake3(data, max_threads=thread_count).hexdigest()
+
+
+def hash_weight_parts(parts: Iterable[Tensor], value_count: int, device: torch.device) -> str:
+    """Return `hash_weights` of their concatenation. All but the last are multiples of 1 KiB."""
+    is_large = 4 * value_count >= PARALLEL_HASH_MIN_BYTES
+    if is_large and (hash_on_device := select_hash_kernel(device)):
+        return hash_on_device(parts, value_count, device)
+    hasher = blake3.blake3(max_threads=get_thread_count() if is_large else 1)
+    for part in parts:
+        hasher.update(view_bytes(copy_to_host(part)))
+    return hasher.hexdigest()
+
+
+@functools.cache
+def select_hash_kernel(device: torch.device) -> Callable[..., str] | None:
+    if not supports_triton(device):
+        return None
+    from stagewise.codecs.hash_cuda import hash_on_device
+
+    values = torch.arange(70_001).sin()
+    is_correct = hash_on_device([values.to(device)], len(values), device) == hash_weights(values)
+    return hash_on_device if is_correct else None
 
 
 @compile_kernel("f4(f4[::1], f4[::1], i8, f4, u1[::1])", fastmath={"reassoc", "nsz"})

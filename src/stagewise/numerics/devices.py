@@ -52,6 +52,21 @@ def copy_to_host(tensor: Tensor) -> Tensor:
     return torch.empty(tensor.shape, dtype=tensor.dtype, pin_memory=True).copy_(tensor)
 
 
+@functools.cache
+def _get_side_stream(device: torch.device) -> torch.cuda.Stream:
+    """The allocator caches memory for each stream, so new streams would multiply it."""
+    return torch.cuda.Stream(device)
+
+
+def limit_device_memory(device: torch.device, byte_count: int) -> None:
+    """Make the allocator release its cache at `byte_count`.
+
+    It otherwise waits for a failure, but Windows pages to system memory instead of failing.
+    """
+    fraction = min(1.0, byte_count / torch.cuda.mem_get_info(device)[1])
+    torch.cuda.set_per_process_memory_fraction(fraction, device.index)
+
+
 def run_on_side_stream(function: Callable[[], Result], device: torch.device) -> Future[Result]:
     """Start `function` after the earlier operations on `device`, and beside the later ones."""
     if device.type == "cpu":
@@ -59,7 +74,7 @@ def run_on_side_stream(function: Callable[[], Result], device: torch.device) -> 
     if device.type != "cuda":  # MPS does not support concurrent calls.
         wait([future := run_in_background(function)])
         return future
-    stream = torch.cuda.Stream(device)
+    stream = _get_side_stream(device)
     stream.wait_stream(torch.cuda.current_stream(device))
 
     def run_on_stream() -> Result:

@@ -14,7 +14,7 @@ from stagewise.exact.selection import ConformanceError
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.numerics.buffers import release_all_spare_buffers
-from stagewise.numerics.devices import set_current_device
+from stagewise.numerics.devices import limit_device_memory, set_current_device
 from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
 from stagewise.worker.errors import DEVICE_REMEDY, MEMORY_REMEDY, WorkerError
 from stagewise.worker.health import is_out_of_memory
@@ -113,7 +113,9 @@ def create_spare_memory_meter(executor: StageExecutor) -> Callable[[], int]:
     """
     layout, device = executor.layout, executor.device
     if device.type == "cuda":
-        spare_bytes = max(0, _measure_free_bytes(device) - estimate_device_bytes(layout))
+        free_bytes = _measure_free_bytes(device)
+        limit_device_memory(device, torch.cuda.memory_reserved(device) + free_bytes)
+        spare_bytes = max(0, free_bytes - estimate_device_bytes(layout))
         return lambda: spare_bytes
 
     def measure_spare_bytes() -> int:

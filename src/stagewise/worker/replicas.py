@@ -12,19 +12,22 @@ from concurrent.futures import Future, wait
 from dataclasses import dataclass
 from typing import NamedTuple
 
-import blake3
 import numpy as np
 import torch
 from torch import Tensor
 
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.replica import ReplicaCodec, hash_weights
+from stagewise.codecs.replica import (
+    ReplicaCodec,
+    hash_weight_parts,
+    hash_weights,
+    select_hash_kernel,
+)
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.model.passes import PreparedWeights
 from stagewise.numerics.buffers import allocate_floats
-from stagewise.numerics.devices import copy_to_host, run_on_side_stream
-from stagewise.numerics.parallel import get_thread_count
+from stagewise.numerics.devices import run_on_side_stream
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import (
     ENCODING_PASS_COUNT,
@@ -82,10 +85,8 @@ class _RangeReader:
 
     def compute_hash(self) -> str:
         """Return the result of `hash_weights`."""
-        hasher = blake3.blake3(max_threads=get_thread_count() if len(self.base) > RANGE_SIZE else 1)
-        for positions in self.list_ranges():
-            hasher.update(self.codec.encode_full(copy_to_host(self[positions])))
-        return hasher.hexdigest()
+        parts = map(self.__getitem__, self.list_ranges())
+        return hash_weight_parts(parts, len(self.base), self.base.device)
 
 
 class _HashCheck(NamedTuple):
@@ -111,6 +112,8 @@ class ReplicaStore:
 
     def __init__(self, codec: ReplicaCodec, device: torch.device, counter: PassCounter) -> None:
         self.is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
+        if self.is_large:
+            select_hash_kernel(device)  # Its compilation would delay a task.
         self.max_cache_bytes: float = math.inf
         self._codec, self._device, self._counter = codec, device, counter
         self._keeps_deltas = codec.delta_size < codec.full_size
