@@ -1,5 +1,7 @@
 """The hand-derived executor against float64 autograd."""
 
+from unittest import mock
+
 import pytest
 import torch
 from torch._subclasses import FakeTensorMode
@@ -211,6 +213,27 @@ def test_weight_gradient_of_all_keys_repeats_no_pass(case, monkeypatch):
     case.run_backward(executor, keys)
     monkeypatch.delattr("stagewise.model.passes.StagePasses.run_forward")
     assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
+
+
+def test_siblings_share_the_limit_of_saved_microbatches():
+    case = create_case(LAYOUTS["middle"])
+    first = case.create_executor()
+    first.max_saved_count = 2
+    second = first.create_sibling()
+    second.load_weights(case.weights)
+
+    def count_repeated_passes(executor):
+        for key in (0, 1):
+            case.run_forward(executor, [key])
+        with mock.patch.object(
+            StagePasses, "run_forward", autospec=True, side_effect=StagePasses.run_forward
+        ) as run_forward:
+            case.run_backward(executor, [0])
+        return run_forward.call_count
+
+    assert [count_repeated_passes(first), count_repeated_passes(second)] == [0, 1]
+    del first
+    assert count_repeated_passes(second) == 0
 
 
 def test_backward_pass_directly_after_its_forward_pass_does_not_repeat_it(case, monkeypatch):

@@ -16,7 +16,7 @@ from stagewise.volunteer.data_usage import USAGE_FILE_NAME, DataUsage
 from stagewise.volunteer.gpu_usage import RETURN_DELAY_SECONDS, YIELD_DELAY_SECONDS, GpuMonitor
 from stagewise.volunteer.hours import parse_hours
 from stagewise.volunteer.process import CHILD_MODULE_NAME
-from stagewise.volunteer.supervisor import Limits, Supervisor
+from stagewise.volunteer.supervisor import Limits, Pause, Supervisor
 from stagewise.worker.errors import MEMORY_REMEDY, WorkerError
 
 START_TIME = datetime.datetime(2030, 12, 31, 23, 57)
@@ -148,3 +148,7 @@ def test_display_names_the_cause_and_the_duration_of_idleness(tmp_path, monkeypa
     assert rows["idle"] == "for 20 s" and "up to 30 more steps" in rows["now"]
     supervisor.progress.task_count += 1
     assert status.create_rows()["now"] == "training"
+    supervisor.pause, supervisor.is_node_running = Pause("outside --hours", None), True
+    assert status.create_rows()["now"].startswith("testing the device")
+    supervisor.progress.worker_id = 0
+    assert status.create_rows()["now"].startswith("finishing the current work")

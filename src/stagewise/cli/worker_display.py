@@ -42,7 +42,7 @@ class StatusRows:
         rows = _describe_progress(progress)
         rows["data"] = f"{format_bytes(supervisor.get_used_bytes())}{limit} this month"
         if supervisor.pause is not None:
-            activity = _describe_pause(supervisor.pause, supervisor.is_node_running)
+            activity = _describe_pause(supervisor.pause, supervisor.is_node_running, progress)
         else:
             activity = _describe_activity(progress, idle_seconds)
         if idle_seconds and activity != TRAINING_ACTIVITY:
@@ -107,7 +107,9 @@ def _describe_activity(progress: WorkerProgress, idle_seconds: float) -> str:
     return "waiting for a task: workers with faster links and devices come first"
 
 
-def _describe_pause(pause: Pause, is_node_running: bool) -> str:
+def _describe_pause(pause: Pause, is_node_running: bool, progress: WorkerProgress) -> str:
+    if is_node_running and progress.worker_id is None:
+        return f"testing the device before a pause: {pause.reason}"
     if is_node_running:
         return f"finishing the current work: {pause.reason}"
     if pause.end_time is None:

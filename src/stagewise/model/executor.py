@@ -13,6 +13,7 @@ once more only for the final keys that are not a prefix of that sum.
 import copy
 import functools
 import itertools
+import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple, Self
 
@@ -64,6 +65,8 @@ class StageExecutor:
         self._latest_forward: dict[tuple[StagePasses, *tuple[int, ...]], StagePasses] = {}
         """The last unsaved forward pass of all siblings, in case its backward pass follows."""
         self._saved = StagePasses(layout, self.backend)
+        self._siblings = weakref.WeakSet([self])
+        """They share `max_saved_count`."""
         chunk_row_count = CHUNK_ROWS_PER_CHANNEL * layout.model.hidden_size
         self._chunk_size = -(-chunk_row_count // layout.model.sequence_length)
         self.max_saved_count = MAX_SAVED_BYTES // estimate_saved_bytes(layout)
@@ -91,6 +94,7 @@ class StageExecutor:
         sibling._saved = StagePasses(self.layout, self.backend)
         sibling.unload_weights()
         sibling.clear()
+        self._siblings.add(sibling)
         return sibling
 
     def create_variant(self, layout: StageLayout, uses_reference_backend: bool) -> Self:
@@ -159,7 +163,8 @@ class StageExecutor:
         self._backward_arguments.discard_keys(keys)
         self._saved.discard_keys(keys)
         self._saved_keys.difference_update(keys)
-        if len(self._saved_keys) + len(keys) <= self.max_saved_count:
+        saved_count = sum(len(sibling._saved_keys) for sibling in self._siblings)
+        if saved_count + len(keys) <= self.max_saved_count:
             parts = [self._saved.run_forward(weights, keys, *arguments, has_flags=self._has_flags)]
             self._saved_keys.update(keys)
         else:

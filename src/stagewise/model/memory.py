@@ -4,7 +4,7 @@ from stagewise.model.blocks import HEAD_CHUNK_SIZE, MAX_SAVED_LOGIT_COUNT
 from stagewise.model.layout import StageLayout
 
 MAX_SAVED_BYTES = 1 << 28
-"""For each executor. One microbatch of the `7b` preset exceeds it."""
+"""For all executors of a worker together. One microbatch of the `7b` preset exceeds it."""
 PLANNED_ATTEMPT_COUNT = 4
 """The number of open attempts that the estimates assume."""
 
