@@ -16,6 +16,7 @@ import json
 import resource
 import sys
 import weakref
+from concurrent.futures import Future
 from unittest import mock
 
 import torch
@@ -76,9 +77,15 @@ class DeviceTracer(TorchDispatchMode):
         self.peak_bytes = max(self.peak_bytes, self.live_bytes)
 
 
+def run_in_this_thread(function, _) -> Future:
+    """The tracer sees no other thread."""
+    (future := Future()).set_result(function())
+    return future
+
+
 def emulate_gpu(stack: contextlib.ExitStack) -> None:
     """Select the GPU's code paths for the device `meta`."""
-    from stagewise.codecs import quantizer_cuda, replica_cuda  # noqa: F401
+    from stagewise.codecs import hash_cuda, quantizer_cuda, replica_cuda, trellis_cuda  # noqa: F401
     from stagewise.exact.cuda import CudaBackend
 
     backend, create_tensor = CudaBackend(torch.device("meta")), torch.tensor
@@ -86,6 +93,8 @@ def emulate_gpu(stack: contextlib.ExitStack) -> None:
         "model.executor.select_backend": lambda *_: backend,
         "codecs.gradient.supports_triton": lambda _: True,
         "codecs.replica._select_delta_kernel": lambda *_: replica_cuda.apply_fused_delta,
+        "codecs.replica.select_hash_kernel": lambda _: hash_cuda.hash_on_device,
+        "worker.replicas.run_on_side_stream": run_in_this_thread,
         "worker.engine.SelfTest": mock.Mock(),
         "worker.engine.has_device_memory": lambda _: True,
     }

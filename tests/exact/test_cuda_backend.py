@@ -164,6 +164,8 @@ def test_codec_kernels_match_their_definitions(compare_results, interpreter_proc
 def test_compiled_kernels_are_exact_fit_the_gpu_and_serve_any_batch(capability, monkeypatch):
     import triton
 
+    from stagewise.codecs.hash_cuda import hash_on_device
+
     target, kernels = triton.backends.compiler.GPUTarget("cuda", capability, 32), {}
     driver = types.SimpleNamespace(
         get_current_device=lambda: capability,
@@ -190,6 +192,7 @@ def test_compiled_kernels_are_exact_fit_the_gpu_and_serve_any_batch(capability, 
 
     list(iterate_quantized_uploads(CPU))
     list(iterate_applied_deltas(CPU))
+    hash_on_device([torch.zeros(1000)], 1000, CPU)
     assert compile_operations(1) == compile_operations(3) == compile_operations(16)
     assert any(".s32.s8.s8" in kernel.asm["ptx"] for kernel in kernels.values())
     for kernel in kernels.values():
