@@ -15,6 +15,9 @@ from stagewise.numerics.parallel import Result, run_in_background
 CU_CTX_SCHED_BLOCKING_SYNC = 4
 MAX_PINNED_BYTES = 1 << 27
 """PyTorch rounds a pinned buffer up to a power of two, and keeps it until the process ends."""
+MAX_SPLIT_MEBIBYTES = 256
+"""A small tensor inside the block of a released sum would leave no room for the next sum.
+See journal/worker-memory.md."""
 
 
 def set_current_device(device: torch.device) -> None:
@@ -63,6 +66,7 @@ def limit_device_memory(device: torch.device, byte_count: int) -> None:
 
     It otherwise waits for a failure, but Windows pages to system memory instead of failing.
     """
+    torch._C._accelerator_setAllocatorSettings(f"max_split_size_mb:{MAX_SPLIT_MEBIBYTES}")
     fraction = min(1.0, byte_count / torch.cuda.mem_get_info(device)[1])
     torch.cuda.set_per_process_memory_fraction(fraction, device.index)
 
