@@ -57,8 +57,10 @@ The table has the chance that the colluders are a quorum without an honest rival
 |---|---|
 | Live non-voters raise the list's threshold, but still have no vote | Two initial workers and two that remain of a crowd stall although all agree |
 | One count, so high that any such set has the list's quorum | One attacker that remains blocks two initial workers. That count now only sets the number of auditors |
-| The majority for long lists too | By calculation, 30 workers after a crowd would need 9 auditors in place of 4 |
 | Lists by attendance in place of arrival, for workers that join after a crowd | Colluders never sleep, so they would be the first |
+
+We first rejected the majority for long lists, because 30 workers after a crowd then need 9 auditors in place of 4. A model reviewer showed that
+11 colluders among a stage's first 30 members then outvoted 15 live honest workers of 60, and 38 of 120. Every earlier list now needs the majority.
 
 The first version counted colluders that returned during the attempt, although they had not raised its threshold. A seeded test found that at once.
 

@@ -69,6 +69,7 @@ The test still failed, with work in 148 of 2,000 attempts: two pauses had made t
 
 ## Late results are audited
 
+The rewrite had dropped [this check](late-results-were-not-examined.md) of release 0.5.0.
 An attacker that sent zeros 0.3 s late left after 22 attempts. Peers took over its tasks in its first attempt, and nobody looked at its replies.
 Its first probe waited 16 attempts behind those tasks, because paced requests send more of them at once.
 

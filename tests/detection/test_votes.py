@@ -27,6 +27,23 @@ def create_vote(digests, member_count, violator_ids=(), is_violation=False):
 
 
 @pytest.mark.parametrize(
+    ("digests", "struck_ids", "is_violation", "outvoted_ids"),
+    [
+        ("abbb", {1, 2, 3}, False, set()),
+        ("aaab", {0, 1, 2}, False, set()),
+        ("abbb", {1, 2}, False, {0}),
+        ("abbb", {0, 1, 2, 3}, False, {0}),
+        ("abbb", {1, 2, 3}, True, {0}),
+    ],
+)
+def test_quorum_of_struck_workers_blames_only_their_like_or_a_violation(
+    digests, struck_ids, is_violation, outvoted_ids
+):
+    vote = create_vote(digests, 4, (), is_violation)._replace(struck_ids=struck_ids)
+    assert vote.decide_claim().outvoted_ids == outvoted_ids
+
+
+@pytest.mark.parametrize(
     ("arguments", "missing_count", "is_confirmed", "outvoted_ids"),
     [
         pytest.param(("aaaaa", 30), 0, True, (), id="four_auditors"),

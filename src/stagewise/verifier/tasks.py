@@ -262,7 +262,11 @@ class StageTasks:
             # Each part is checked and released on arrival, so that parts cannot accumulate.
             for offset in list(fetches):
                 reply, part = await fetches.pop(offset), payload[offset : offset + stride]
-                if reply is None or (is_audited and not reply.payload):
+                if reply is None:
+                    return False
+                if is_audited and not reply.payload:  # It has released the upload.
+                    if offset:
+                        self.pool.add_failure(link.worker_id)
                     return False
                 if not self.check_sizes(link, origin, [reply.payload], [len(part)]):
                     return False

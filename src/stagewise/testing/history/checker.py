@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from stagewise.codecs.tokens import encode_tokens
+from stagewise.codecs.tokens import encode_inputs
 from stagewise.protocol.records import OPERATOR_CHECK, AttemptId, Commit, Epoch, Evidence, Refusal
 from stagewise.testing.history.composition import (
     check_composition,
@@ -92,7 +92,7 @@ def check_served_weights(history: History) -> Iterator[str]:
     training_inputs = {key for item in history.select_events(ResultSent) for key in item.outputs}
     for step in timeline.all_steps:
         samples = history.get_samples(list(step.samples.values()))
-        training_inputs.update(compute_digests(encode_tokens(samples[:, :-1])))
+        training_inputs.update(compute_digests(encode_inputs(samples)))
     for attempt, tasks in history.tasks.items():
         if history.get_min_attempt_count(attempt) > timeline.attempt_count:
             yield f"{attempt} has tasks, and the record of an earlier attempt is lost"
