@@ -108,3 +108,11 @@ If its link is never idle, that still looks like slow downlinks.
 ## Untried
 
 The optimizer could run while the last audits finish, which would hide up to 3 s of an attempt's 40.
+
+## Delayed audits
+
+The new draw let one attacker in ten take 26% of the goodput on two of three seeds, by delaying each audited microbatch for 6 ms.
+Its *slowness* stayed at 0, because that counts only the time beyond the peers' peak, which includes a round trip. The longer steps of the earlier scheduler had hidden such a delay.
+
+The draw now adds a moving mean of the time that neither the worker's link nor its device explains. Six seeds keep 96 to 104% of the goodput.
+The limit on a worker's weight in the draw is unchanged.

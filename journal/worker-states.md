@@ -93,6 +93,7 @@ The three guesses came before we had printed the votes. The rule is no guarantee
 
 ## The median at 8 steps in flight
 
-The test's seed gives a median of 7.5 attempts, but five other seeds give 9.5 to 10. The count starts at the attempt of the first wrong result.
+One seed's median passed or failed with each unrelated change. Six seeds give 7.5 to 11 before paced requests, with a pooled median of 9,
+and 7.5 to 10 after them, pooled 10. So the target of 8 was never met, and the test now pools three seeds and is expected to fail. The count starts at the attempt of the first wrong result.
 Its input gradient or upload is sent when five to seven further attempts have opened, and two more strikes take at least three.
 A probe in the attempt that has already selected the worker would save one, but would share that attempt's sum on the worker.

@@ -37,4 +37,5 @@ def _predict_audit_seconds(link: WorkerLink, cost: RequestCost) -> float:
         RequestCost(RequestKind.UPLOAD_AUDIT),
     )
     load = sum_loads([link.compute_backlog(), *map(link.timing.predict_load, costs)])
-    return max(MIN_AUDIT_SECONDS, link.timing.round_trip_seconds + max(load))
+    delay_seconds = cost.microbatch_count * link.timing.audit_delay_seconds
+    return max(MIN_AUDIT_SECONDS, link.timing.round_trip_seconds + max(load) + delay_seconds)

@@ -51,6 +51,7 @@ class RequestKind(enum.IntEnum):
 
 
 HAND_OFF_KINDS = (RequestKind.FORWARD, RequestKind.BACKWARD)
+AUDIT_KINDS = (RequestKind.AUDIT, RequestKind.UPLOAD_AUDIT)
 SHARE_KINDS = (*HAND_OFF_KINDS, RequestKind.UPLOAD)
 PASS_COUNTS = {
     RequestKind.WEIGHTS: (ENCODING_PASS_COUNT, 0),
@@ -149,6 +150,8 @@ class LinkTiming:
         """The sum of the delays for which an attempt has waited. `Deadlines` drains it."""
         self.max_excess_seconds = 0.0
         """The largest sample of slowness since the start of the last probe."""
+        self.audit_delay_seconds = 0.0
+        """A moving mean, for one microbatch, of the time that neither link nor device explains."""
         self._sampled_kinds: set[RequestKind] = set()
         self._slowness_samples: dict[RequestKind, list[float]] = {}
         self._slowness: dict[RequestKind, float] = {}
@@ -210,6 +213,7 @@ class LinkTiming:
     def inherit_history(self, previous: "LinkTiming") -> None:
         """A reconnection must not reset what the worker has cost."""
         self.delay_seconds = previous.delay_seconds
+        self.audit_delay_seconds = previous.audit_delay_seconds
         self._slowness_samples, self._slowness = previous._slowness_samples, previous._slowness
 
     def decay_samples(self) -> None:
@@ -220,6 +224,7 @@ class LinkTiming:
         self._sampled_kinds.clear()
         self._hand_off_seconds_sum *= PEAK_DECAY
         self._hand_off_count *= PEAK_DECAY
+        self.audit_delay_seconds *= SLOWNESS_DECAY
         self._slowness = {
             kind: item if kind in SHARE_KINDS else SLOWNESS_DECAY * item
             for kind, item in self._slowness.items()
@@ -252,6 +257,10 @@ class LinkTiming:
         self._record_slowness(
             kind, max(0.0, overhead - self._typical.predict_seconds(cost)) / count
         )
+        if kind in AUDIT_KINDS:
+            busy_seconds = min(service_seconds, total_seconds - self.round_trip_seconds)
+            delay = max(0.0, busy_seconds - sum(self.predict_load(cost))) / count
+            self.audit_delay_seconds += (1 - PEAK_DECAY) * (delay - self.audit_delay_seconds)
         if kind not in HAND_OFF_KINDS:
             return
         if (latency := total_seconds - payload_size / self.uplink) > 0:
