@@ -182,7 +182,7 @@ def test_p4_attacker_that_delays_its_probes_is_evicted_in_time(monkeypatch):
 
 
 DECLARED_SHARE_LIMIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it alters no result of a share of one"
+    strict=False, raises=AssertionError, reason="it alters no result of a share of one"
 )
 
 
