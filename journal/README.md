@@ -1,0 +1,515 @@
+# Journal
+
+One entry for each design decision or fault: the problem, the options with their numbers, and what failed.
+An entry describes the code of its time, and the [manual](../README.md#documentation) describes today's.
+Under each topic, the entries since release 0.5.0 come first. A *superseded* entry is about a mechanism that has been replaced. Its attack or fault may still be worth a test.
+
+## Exact arithmetic and kernels
+
+- [The definition of the exact arithmetic](exact-arithmetic.md)
+- [Codecs with the same bits on every device](exact-codecs.md)
+- [CPU kernels of the exact arithmetic](exact-cpu-kernels.md)
+- [The exact kernels on a real GPU](first-gpu-run.md)
+- [Exact kernels for GPUs](gpu-kernels.md)
+- [What a GPU worker leaves to its processor](gpu-worker-step.md)
+- [A weight gradient that does not depend on the schedule](ordered-weight-gradients.md)
+- [Prepared weights within a GPU's memory](prepared-weights-cache.md)
+
+Up to release 0.5.0:
+
+- [Kernels for the codecs, the optimizer and the sum of the uploads](codec-kernels.md)
+- [Inspection and hand-off kernels](inspection-kernels.md)
+- [The kernel cache, and a review of the kernels](kernel-cache.md)
+- [Muon used any GPU of a verifier, untested](muon-used-an-untested-gpu.md)
+- [Where the shared numeric code lives](numerics-package.md)
+- [The self-test skipped the codecs](self-test-skipped-the-codecs.md)
+- [Split backward pass against optimistic accumulation](split-backward.md)
+
+Superseded by [The definition of the exact arithmetic](exact-arithmetic.md):
+
+- [How closely honest float32 workers agree](float32-agreement.md)
+
+Superseded by [CPU kernels of the exact arithmetic](exact-cpu-kernels.md):
+
+- [CPU kernels for small stages](cpu-kernels.md)
+
+## Audits
+
+- [Hash audits](hash-audits.md)
+
+Up to release 0.5.0:
+
+- [A stage of only attackers committed now and then](attackers-agreed-by-chance.md)
+- [Backdoors without routine audits](backdoors-without-routine-audits.md)
+- [A run stayed diverged after an honest worker returned](confirmed-violations-had-no-penalty.md)
+- [Violators that had left outvoted an honest worker](departed-violators-outvoted-an-honest-worker.md)
+- [A commit used an evicted worker's audit of the held-out loss](evicted-held-out-auditor.md)
+- [A commit relied on an evicted worker's known losses](evicted-worker-confirmed-known-losses.md)
+- [With a violation, fewer reviewers than a quorum outvoted honest workers](few-reviewers-outvoted-honest-workers.md)
+- [Five colluders among 15 workers committed a forgery](five-colluders-of-fifteen.md)
+- [Hostile reviewers](hostile-reviewers.md)
+- [A worker was struck for another's upload](misattributed-early-upload.md)
+- [Colluders outvoted honest reviewers with the claimant's vote](outvoted-honest-reviewers.md)
+- [Attackers used up a sample's retries](refuted-workers-use-retries.md)
+- [The five committed uploads](repeated-uploads.md)
+- [On slow devices, attackers stalled the run without a strike](slow-disputes-of-refused-attempts.md)
+- [Workers raised their own share of the audits](steered-audit-draw.md)
+- [With a high `min_live_workers`, a false review rejected an honest share](strict-quorum-blames-claimant.md)
+- [One refuted worker rejected its peers' shares](takeover-rejects-whole-shares.md)
+- [An upload kept dropped microbatches](upload-with-dropped-microbatches.md)
+
+Superseded by [Hash audits](hash-audits.md):
+
+- [Strikes that rested on a neighbour's corruption](blame-on-unconfirmed-operands.md)
+- [Two faults of the new upload sample](capped-scale-gave-honest-strikes.md)
+- [A hostile third starved a stage's honest workers](discounted-reviews.md)
+- [Errors below the tolerance are committed (open)](errors-below-the-tolerance.md)
+- [Auditors confirmed an infinite hand-off](infinite-hand-off.md)
+- [Noisy reviews confirmed an upload of noise](noisy-reviews-confirm-noise.md)
+- [Reviewers that omitted the perturbation got an honest worker evicted](omitted-perturbation-blamed-reviewers.md)
+- [One forged block of an upload passed its audit](one-forged-block.md)
+- [Peer audits](peer-audits.md)
+- [A neighbour set the error bound of an honest claim](remainder-error-bound.md)
+- [A second routine auditor](second-routine-auditor.md)
+- [Shrunk scales passed the audit](shrunk-scales.md)
+- [One wrong value of a hand-off passed its audit](sparse-hand-off-errors.md)
+- [An upload set its own tolerance](upload-sets-its-own-tolerance.md)
+
+Superseded by [One state machine for workers](worker-states.md):
+
+- [Colluding auditors committed forgeries, and got honest workers struck](colluding-auditors.md)
+- [Allies at a later stage suspended all strikes at a stage](framed-violating-quorum.md)
+- [A late false review put the claimant into backoff](outdated-review-blames-claimant.md)
+- [Rejecting a wrong upload the first time](rejecting-uploads-at-once.md)
+
+## Statistical checks
+
+- [A baseline between two unlike cohorts](baseline-between-two-cohorts.md)
+
+Up to release 0.5.0:
+
+- [When a baseline no longer holds](baseline-validity.md)
+- [Bounding what passes the checksum](bounded-influence.md)
+- [The checksum under quantization](checksum-under-quantization.md)
+- [A stage with a sole contributor misreported divergences](divergence-with-a-sole-contributor.md)
+- [What to measure on a hand-off](hand-off-features.md)
+- [An honest change of gain stalled the run](honest-change-of-gain.md)
+- [Honest uploads that the noise model does not describe](honest-uploads-beyond-the-noise-model.md)
+- [Dropping last-stage results without evidence](last-stage.md)
+- [Honest violations on memorized data](memorized-data.md)
+- [Outliers that recur](recurring-outliers.md)
+- [Uploads on refuted operands entered a baseline](refused-uploads-raised-the-usual-norm.md)
+- [Sealing in path order](seal-order.md)
+- [A stage of only attackers commits wrong results (partly fixed)](stage-of-only-attackers.md)
+- [Statistical checks beside peer audits](statistical-checks.md)
+- [The statistics on SmolLM2](statistics-on-a-pretrained-model.md)
+- [The scan of an upload](upload-scan.md)
+- [An honest strike with one token a step](vocabulary-sum-of-few-tokens.md)
+- [Wrong known losses gave no strike](wrong-known-losses-give-no-strike.md)
+- [A checkpoint with zero embedding rows stalled the run](zero-embeddings.md)
+
+Superseded by [Hash audits](hash-audits.md):
+
+- [Evicting a weight-gradient attacker on any link](gradient-products.md)
+
+## Workers' states and eviction
+
+- [A worker with a strike computes each result twice](repeated-computation.md)
+- [One state machine for workers](worker-states.md)
+
+Up to release 0.5.0:
+
+- [One eviction gave two records](duplicate-eviction-records.md)
+- [A last strike between attempts recorded no eviction](eviction-between-attempts.md)
+- [A strike just before a move stayed with the old stage](strike-lost-in-a-move.md)
+
+Superseded by [Hash audits](hash-audits.md):
+
+- [A withheld answer prevented every strike](unanswered-challenge.md)
+
+Superseded by [One state machine for workers](worker-states.md):
+
+- [No attempt waits for a suspect that is absent or downloading (open)](absent-suspect-missed-its-retests.md)
+- [A declined row ended a retest](declined-row-ends-a-retest.md)
+- [One delay shrank a suspect's retests to one microbatch](delay-shrank-retests.md)
+- [Durable strikes, and evidence from slow links](durable-strikes.md)
+- [An earlier stage's refusals prevented retests](earlier-refusals-prevent-retests.md)
+- [An empty share omitted a retest](empty-share-omitted-a-retest.md)
+- [From flags and ranks to evictions](eviction-evidence.md)
+- [One eviction policy](eviction-policy.md)
+- [A false reviewer's retests had nothing to review](false-reviewer-got-no-retest.md)
+- [An incomplete shadow share reset the consecutive strikes](incomplete-share-reset-the-strikes.md)
+- [One device fault of five steps cost up to 518 attempts](lasting-fault-gave-a-long-backoff.md)
+- [A late shadow challenge erased the earlier delays](late-challenge-erased-earlier-delays.md)
+- [Late zeros gave no strike](late-results-were-not-examined.md)
+- [One late, correct retest ended a series of strikes](late-retest-ends-a-series.md)
+- [One missing reviewer prevented every strike](one-missing-reviewer-prevented-strikes.md)
+- [Attackers outlasted 20 attempts, and device faults evicted honest workers](probation-and-suspension.md)
+- [Each reconnection started another shadow share](reconnection-repeated-shadow-shares.md)
+- [A later stage's refusals prevented the retests of uploads](refusals-prevented-retests-of-uploads.md)
+- [Five retests did not fit into 20 attempts](retests-did-not-fit-the-deadline.md)
+- [A strike for a review hid a wrong admitted share](review-hid-an-admitted-strike.md)
+- [Late challenges of shadow shares gave failures](shadow-challenges-gave-failures.md)
+- [A shadow share removed the deadline of a step's request](shadow-share-removed-a-deadline.md)
+- [Two pauses of 1 s cost 256 attempts, whatever the task timeout was](short-pause-caused-backoff.md)
+- [Each strike postponed the backoff of the one before](strike-postponed-a-backoff.md)
+- [Late shadow shares gave either an unaudited strike or no verdict](strike-without-an-audit.md)
+- [A suspension protected attackers](suspension-protected-attackers.md)
+- [Task errors replace the retests of admitted work (open)](task-errors-replace-retests.md)
+
+## Quorums and membership
+
+- [Trusted workers](trusted-workers.md)
+- [Who votes while volunteers come and go](voters.md)
+
+Up to release 0.5.0:
+
+- [Colluders became a quorum while honest members stayed away](absent-members-are-forgotten.md)
+- [A quorum for each commit](commit-quorum.md)
+- [An evicted key used up a new invitation](evicted-key-used-an-invitation.md)
+- [An evicted suspect completed a step's quorum](evicted-suspect-completes-quorum.md)
+- [One eviction before the first step disabled `min_workers_per_stage`](eviction-lifted-the-start-threshold.md)
+- [Evictions and `min_live_workers` lowered a quorum](evictions-lowered-a-quorum.md)
+- [With exactly a quorum live, most attempts were refused](exact-quorum-refusals.md)
+- [Enrolment and moves gave attackers a stage's quorum](rebalancing-gives-attackers-a-quorum.md)
+- [Rebalancing](rebalancing.md)
+- [A stage's only contributor stalled the run by declining its tasks](sole-contributor-stalled-the-run.md)
+- [A stalled stage got no worker although another had a spare one](stalled-stage-gets-no-spare-worker.md)
+- [Workers could repeat or block the moves to a stalled stage](workers-steered-moves-to-stalled-stages.md)
+
+Superseded by [Who votes while volunteers come and go](voters.md):
+
+- [Newcomers without the weights prevent strikes (open)](newcomers-prevent-strikes.md)
+
+## Step time, scheduling and transport
+
+- [Stalls, disk space, settings, transfers and takeovers at real size](large-state-beside-steps.md)
+- [Completing a lost worker's share](lost-workers.md)
+- [One dead name stalled the whole run](name-resolution.md)
+- [Paced requests, the draw, and equal uplink time](paced-requests.md)
+- [A 7B verifier with hash audits: the benchmark, and where a step goes](real-size-with-hash-audits.md)
+- [Real-size traffic under TCP with packet loss](real-tcp.md)
+- [A 7B stage with real CPU workers](real-workers-at-7b.md)
+- [Relays](relays.md)
+- [The limit on one worker's share](share-limit.md)
+- [The step time with hash audits](step-time-with-hash-audits.md)
+- [TLS outside the event loop](tls-threads.md)
+
+Up to release 0.5.0:
+
+- [Opening an attempt blocked the verifier](attempt-tables-block-the-event-loop.md)
+- [Delayed audits took goodput without a backoff](delayed-audits-take-goodput.md)
+- [Delayed uploads and challenges take goodput on equal links (open)](delayed-uploads-take-goodput.md)
+- [The CPU cost of a hand-off](hand-off-cost.md)
+- [The rate of TLS handshakes had no limit](handshakes-had-no-rate-limit.md)
+- [Wrong link estimates starved or disconnected honest workers](link-estimates-did-not-recover.md)
+- [Workers lowered their memory limits after their selection](lowered-share-limit-refused-attempts.md)
+- [Per-message overhead and CPU time](per-message-overhead.md)
+- [`home` under real TCP](real-links.md)
+- [One late link sample disabled a worker's delay budget](round-trip-excused-delays.md)
+- [From 480 to 2,048 workers](scaling.md)
+- [The CPU time of an audited step](step-cpu-time.md)
+- [Store-and-forward against streaming](streaming.md)
+- [Transport](transport.md)
+- [A 7B verifier under its whole load](verifier-load.md)
+- [Growth of a verifier's memory](verifier-memory.md)
+- [One worker could block its verifier, or fill its memory](worker-exhausts-its-verifier.md)
+
+Superseded by [A 7B verifier with hash audits: the benchmark, and where a step goes](real-size-with-hash-audits.md):
+
+- [The 7B model at real size](real-size.md)
+
+Superseded by [One state machine for workers](worker-states.md):
+
+- [Attacks on goodput](attacks-on-goodput.md)
+- [Scheduling by capacity](scheduler.md)
+- [A very slow device contributed to no step](slow-device-gets-no-admitted-work.md)
+- [Slow workers could stay without credit for good](slow-workers-got-no-work.md)
+- [After two loads of a stage, steps waited for a newcomer's download](steps-wait-for-a-download.md)
+- [A worker could extend its own deadline](worker-extends-its-deadline.md)
+
+## Training, models and compression
+
+- [Conversations: two flags in the labels](chat-data.md)
+- [The gap to dense Muon](loss-gap.md)
+- [Hand-offs of 6 bits](narrow-hand-offs.md)
+- [Qwen2.5 and Qwen3 without new kernels](qwen.md)
+- [Muon with one rational function](rational-muon.md)
+- [Rotated hand-offs, with steps that follow the update](update-relative-steps.md)
+- [More precision for an upload's bytes](upload-precision.md)
+
+Up to release 0.5.0:
+
+- [AdamW's bias correction also scaled the newest gradient](bias-correction-scales-newest-gradient.md)
+- [Reading a checkpoint's settings](checkpoint-settings.md)
+- [Verifiers with several stages exited on a checkpoint](concurrent-import-of-transformers.md)
+- [The weight-gradient codec](gradient-codec.md)
+- [The int8 hand-off codec](hand-off-codec.md)
+- [A constant loss offset passed the task with known losses](loss-offset-passed-the-known-task.md)
+- [Several steps in flight](overlapped-steps.md)
+- [The replica delta, and the optimizer defaults](replica-delta.md)
+- [Lossless coding of results](residual-coding.md)
+- [Stale and noisy gradients](stale-gradients.md)
+- [The update log](update-log.md)
+- [Verifiers could start from different checkpoints](verifiers-read-different-checkpoints.md)
+
+Superseded by [Muon with one rational function](rational-muon.md):
+
+- [Muon on a verifier](muon.md)
+
+## Data and the held-out loss
+
+- [The held-out part is selected by content](held-out-split-by-content.md)
+
+Up to release 0.5.0:
+
+- [An added file let trained tokens become held-out](added-file-exposed-trained-tokens.md)
+- [Detecting a change of the training data](data-fingerprint.md)
+- [Ordinary data was misread or cut short](data-is-misread.md)
+- [`init --from-run` accepted another tokenizer](derived-run-changed-its-tokenizer.md)
+- [`init --from-run` held out trained text](derived-run-held-out-trained-text.md)
+- [A derived run kept a stale `data.split_length`](derived-run-kept-its-split-length.md)
+- [After a revision in `run.toml`, the next one demanded running verifiers](edited-revision-demanded-verifiers.md)
+- [An edit that kept a token file's length passed, and `touch` ended a coordinator](edited-token-file-passes.md)
+- [`evaluate` reported 256 samples for a held-out split of 3](evaluate-overstates-samples.md)
+- [`evaluate` reported a loss on training data as held-out](evaluate-uses-other-data.md)
+- [The held-out loss during a run](held-out-loss.md)
+- [The held-out part had no end token, or was half of the data](held-out-part-was-biased.md)
+- [A hung read of the training data caused no failover](hung-read-of-the-data.md)
+- [The first leader recorded an incomplete copy of the data](incomplete-data-becomes-the-runs.md)
+- [`local` did not check data that was edited in the run file](local-skipped-data-checks.md)
+- [Adding a source repeated the samples of the others](new-source-repeats-samples.md)
+- [A rebuilt directory skipped the check of an upgraded run's first revision](rebuilt-directory-skipped-the-data-check.md)
+- [A data revision could change the encoding](revision-changed-the-encoding.md)
+- [A revision without verifiers forgot the trained data](revision-without-verifiers-forgot-trained-data.md)
+- [Data revisions forgot the tokenizer](revisions-forgot-the-tokenizer.md)
+- [A rewritten token file held out trained text](rewritten-file-held-out-trained-text.md)
+- [Sampling as a pure function of the sample ID](sampler.md)
+- [A second data revision forgot what only the ledger knew](second-revision-forgot-the-ledgers-history.md)
+- [A source silently omitted or repeated files](sources-omitted-or-repeated-files.md)
+- [Sources could share a vocabulary, but encode text differently](sources-with-different-encodings.md)
+- [`init` accepted a bad data revision of a stopped run](stopped-run-accepted-a-bad-revision.md)
+- [A worker or a refusal cancelled a held-out measurement](suppressed-held-out-loss.md)
+- [A directory of text files trained on no end token](text-directory-lost-end-tokens.md)
+- [Tokenizing large corpora](tokenization.md)
+- [An upgraded run compared the hashes of two different readers](upgrade-compared-hashes-of-two-readers.md)
+- [An upgraded run forgot its remaining sources](upgrade-forgot-the-remaining-sources.md)
+- [The first start after an upgrade could hold out trained text](upgrade-held-out-trained-text.md)
+- [An upgraded run refused its unchanged data](upgrade-refused-unchanged-data.md)
+- [The first revision after an upgrade was refused although its token file was unchanged](upgrade-refused-unchanged-tokens.md)
+- [An upgraded run stored a held-out part that it never had](upgrade-stored-unmatched-data.md)
+- [An upgraded run took rewritten data for the effect of a corrected reader](upgrade-took-rewrites-for-reader-fixes.md)
+
+## Ledger, storage and failover
+
+- [Blobs are deleted only after a successor is verified](blobs-wait-for-a-successor.md)
+- [Restarted disks need evidence from outside](restarts-need-outside-evidence.md)
+
+Up to release 0.5.0:
+
+- [Abandoned snapshots filled the disks for good](abandoned-snapshots-filled-disks.md)
+- [A coordinator with an old or empty log never found the added verifiers](added-verifiers-were-not-found.md)
+- [An exception in a background task ended the verifier](background-exception-ended-the-verifier.md)
+- [The checks of blobs missed damage and losses](blob-checks-missed-damage.md)
+- [Candidates superseded each other for ever](candidates-superseded-each-other.md)
+- [Adding or withdrawing verifiers stalled the run or ended a node](changes-of-verifiers-stalled.md)
+- [A coordinator's later ledger deleted the only weights](coordinators-ledger-deleted-the-only-weights.md)
+- [Two copies on one machine counted as two](copies-on-one-machine.md)
+- [A mirror rejoined only after 10 s](dead-connection-after-reboots.md)
+- [Workers that left during a stall blocked a takeover](departed-workers-blocked-a-takeover.md)
+- [Distant holders blocked an election](distant-holders-blocked-an-election.md)
+- [A distant mirror blocked the election of a moved coordinator](distant-mirror-blocked-a-moved-coordinator.md)
+- [A download waited for a silent verifier although another had the blob](download-waited-for-a-silent-verifier.md)
+- [An epoch that never reached etcd blocked every election](epoch-without-etcd-blocked-elections.md)
+- [Candidates raised their epochs while etcd was over its quota](epochs-rose-at-the-etcd-quota.md)
+- [etcd's later ledger deleted the only weights](etcd-ledger-deleted-the-only-weights.md)
+- [An emptied etcd was not refilled](etcd-was-not-refilled.md)
+- [A failed link stalled a run that needed both its ends](failed-link-without-a-substitute.md)
+- [A failed link between two verifiers](failed-links.md)
+- [A verifier that could not serve kept its stages](failing-verifier-kept-its-stages.md)
+- [A verifier could not start on a full disk](full-disk-prevented-a-restart.md)
+- [Full disks blocked the recovery after a repair](full-disks-blocked-the-recovery.md)
+- [Garbage filled the disks, and only a commit would free them](garbage-needed-a-commit.md)
+- [A hung disk stalled the run for two minutes](hung-disk-stalled-for-two-minutes.md)
+- [A hung disk on the leader stopped the run unnoticed](hung-ledger-disk.md)
+- [A hung peer stopped repairs, snapshots and loads](hung-peer-stopped-repairs.md)
+- [Auditing 17 copies of a 50,000-step ledger](ledger-audit.md)
+- [Who decides that a ledger record is confirmed](ledger-replication.md)
+- [A failed link excluded the only holder of a stage](link-exclusion-removed-the-only-holder.md)
+- [The memory checks counted departed volunteers, and ignored shared machines](memory-checks-counted-wrongly.md)
+- [An owner with an outdated ledger made its backup download garbage](outdated-owner-copied-garbage.md)
+- [A link that dropped only large packets caused no failover](probes-missed-dropped-large-packets.md)
+- [A refusal omitted that a verifier may have been replaced](refusal-omitted-a-replaced-verifier.md)
+- [A replaced leader failed on the strike of an unknown worker](replaced-leader-recorded-an-unknown-worker.md)
+- [A replaced machine forked the ledger when it returned](replaced-machine-forked-the-ledger.md)
+- [A replaced verifier answered alone for the run](replaced-verifier-answered-alone.md)
+- [A replaced verifier stored steps in the name of its successor](replaced-verifier-stored-steps.md)
+- [A command reported an unconfirmed step, and one old disk lost it](reported-tail-was-lost.md)
+- [A verifier's restart lost the leases of a backup or an export](restart-lost-blob-leases.md)
+- [The run file alone made etcd or a coordinator a complete copy](run-file-made-a-complete-copy.md)
+- [The scrub missed damage to an open ledger](scrub-missed-ledger-damage.md)
+- [A short `failover_seconds` failed healthy verifiers](short-failover-failed-healthy-verifiers.md)
+- [A move by DNS made two machines count as one](silent-verifier-followed-a-move.md)
+- [With a slow etcd, `configure` and `rollback` never ended, and stopped all commits](slow-etcd-blocked-changes-and-commits.md)
+- [Snapshots were not adopted, and updates filled the disks](snapshots-were-not-adopted.md)
+- [`start` was confirmed by one disk](start-on-one-disk.md)
+- [The loss of every holder went unnoticed](two-lost-disks-went-unnoticed.md)
+- [Two processes with one node's name](two-processes-with-one-name.md)
+- [Unreadable weights ended the verifiers](unreadable-weights-ended-verifiers.md)
+- [When a verifier may hold a stage](verifier-health.md)
+- [Where the time of a verifier's recovery goes](verifier-takeover.md)
+- [The check of workers' access missed hung connections, and blamed slow joins](worker-access-was-misjudged.md)
+- [A verifier that rebuilt wrong weights kept its stage](wrong-rebuild-kept-its-stage.md)
+
+## Backups, restores, rollbacks and exports
+
+Up to release 0.5.0:
+
+- [A backup's run file had wrong relative paths](backup-breaks-relative-paths.md)
+- [A backup kept the blobs of a failed attempt](backup-kept-blobs-of-a-failed-attempt.md)
+- [`backup` of a fast run failed on a distant link](backup-lost-the-race-with-garbage-collection.md)
+- [Backups](backups.md)
+- [The disks of an earlier restore passed for current](disks-of-an-earlier-restore-passed.md)
+- [A failed download gave a traceback](download-errors-gave-tracebacks.md)
+- [`export` forgot the tokenizer of an earlier revision](export-forgot-an-earlier-tokenizer.md)
+- [An export had another tokenizer or end token than the run](export-has-another-tokenizer.md)
+- [The export of a running run failed](export-lost-to-garbage-collection.md)
+- [An export needed the hub although its tokenizer was cached](export-needed-the-hub.md)
+- [Exporting while the run continues](export.md)
+- [An interrupted `rollback` was reported as withdrawn, and deleted the steps later](interrupted-rollback-applied-later.md)
+- [An interrupted rollback deleted the steps later](interrupted-rollback-applies.md)
+- [An export or a backup into a mount point failed at its end](output-into-a-mount-point.md)
+- [Commands reported success before their output was durable](output-is-not-synced.md)
+- [A paused restore had no receipt](paused-restore-has-no-receipt.md)
+- [A queued rollback kept the stages on a hung verifier](queued-rollback-blocked-a-failover.md)
+- [A receipt could exceed its limit](receipt-exceeded-its-limit.md)
+- [A restore forgot later evictions](restore-forgets-evictions.md)
+- [A restore forgot the key of an evicted newcomer](restore-forgot-evicted-keys.md)
+- [A backup that was restored into a later verifier was never found](restore-into-an-added-verifier.md)
+- [A restore missed bans that had survived, or took another run's](restore-missed-stored-bans.md)
+- [A restored run repeated attempt IDs](restore-repeats-attempt-ids.md)
+- [A restored run repeated worker IDs](restore-repeats-worker-ids.md)
+- [A trial of a backup acted on the original run](restored-copy-acts-on-the-original.md)
+- [After a rollback, a restored run had no receipt](restored-run-lost-its-position.md)
+- [Commands after a restore applied the wrong settings](restores-mixed-up-settings.md)
+- [Only the clock ordered two restores](restores-were-ordered-by-the-clock.md)
+- [A rollback adopted a snapshot of removed steps](rollback-adopted-a-later-snapshot.md)
+- [A rollback deleted later steps after its target was lost](rollback-checked-its-target-too-early.md)
+- [A rollback succeeded although no stage could load](rollback-kept-a-lost-detector.md)
+- [Rollback and retained steps](rollback.md)
+- [Upgrades and restores changed or ignored settings](settings-after-upgrades-and-restores.md)
+- [Every backup of over 30 s failed](slow-backup-fails.md)
+- [Step 0 was listed as retained, but not stored](step-0-was-not-stored.md)
+- [A suspect's download made its verifier retain 20 attempts](suspect-download-pinned-attempts.md)
+- [The trial of a deployment's backup had no quorum](trial-of-a-backup-had-no-quorum.md)
+
+Superseded by [Hash audits](hash-audits.md):
+
+- [Second opinions](second-opinions.md)
+
+## Commands, settings and deployment
+
+- [Invitations in the ledger](invitations-in-the-ledger.md)
+- [A new key outdated every run file's history](settings-history-across-releases.md)
+
+Up to release 0.5.0:
+
+- [Adding verifiers](adding-verifiers.md)
+- [`configure` ignored the capacity of an unhealthy verifier](capacity-check-skipped-unhealthy-verifiers.md)
+- [`evict` and `resume` changed an outdated ledger](commands-changed-an-outdated-ledger.md)
+- [Commands misjudged a run over a bad link](commands-misjudged-their-links.md)
+- [Commands on a copy of a local run acted on the original](copy-of-a-local-run-controlled-the-original.md)
+- [A delayed copy of `pause` or `rollback` applied a second time](delayed-command-applied-twice.md)
+- [A derived run inherited a lowered quorum](derived-run-inherited-a-lowered-quorum.md)
+- [`evict` did not ask for a repetition](evict-did-not-ask-for-a-repetition.md)
+- [`evict` and `resume` reported a failure, and took effect later](failed-command-took-effect.md)
+- [What a first deployment runs into](first-deployment.md)
+- [`init --from-run` discarded weights and settings](from-run-discards-files.md)
+- [Settings from a run file skipped the capacity check](init-skipped-the-capacity-check.md)
+- [Commands failed if the ledger's state took 5 s to download](ledger-read-on-a-slow-link.md)
+- [The local launcher](local-launcher.md)
+- [`local` lowered the quorum for good](local-lowers-the-quorum.md)
+- [`local` overwrote a prepared run file](local-overwrote-a-run-file.md)
+- [Coroutines over a host, instead of effect-returning state machines](node-structure.md)
+- [Commands presented an old, deleted or unconfirmed state as current](old-state-passed-for-current.md)
+- [Outdated and refused run files changed the settings](outdated-file-undoes-configure.md)
+- [What a command may call the last committed step](quorum-reads.md)
+- [`init` missed the edits of a backup's run file, and kept another run's history](rebuilt-run-file-hid-edits.md)
+- [`configure` made workers download their stage again](reload-repeated-the-download.md)
+- [A repeated `init` undid edits of the run file](repeated-init-undid-edits.md)
+- [One configuration](settings.md)
+
+## Monitoring
+
+- [The dashboard gave wrong answers at a run's end and after a rollback](dashboard-wrong-answers.md)
+- [Traffic counters in the summary](traffic-counters.md)
+
+Up to release 0.5.0:
+
+- [Stall causes showed addresses and a password](causes-show-addresses.md)
+- [A stall's cause contained the etcd password](etcd-password-in-stall-cause.md)
+- [A standby's event log kept a discarded history, and never ended a stall](event-log-kept-a-discarded-history.md)
+- [Monitoring gave wrong figures after a rollback, a pause or a move](monitoring-gives-wrong-figures.md)
+- [Monitoring that cannot block a commit](monitoring.md)
+- [An outage hid the next stall](outage-hides-the-next-stall.md)
+- [An overdue attempt showed as `training`](overdue-attempt-showed-as-training.md)
+- [A stall said "a copy on None"](stall-named-no-verifier.md)
+- [`status` did not list a request that waited before its record, and the change applied later](waiting-requests-were-not-listed.md)
+
+## Volunteers
+
+- [A changed `--name` was ignored](changed-worker-name.md)
+- [A worker's memory, without a choice of stage](guests.md)
+- [A worker on its owner's terms](volunteer-limits.md)
+
+Up to release 0.5.0:
+
+- [A clean Ctrl-C counted as a failure](clean-exit-was-a-failure.md)
+- [A download cap that holds over seconds](download-cap.md)
+- [A worker that moved to a larger stage had no remedy](stage-too-large-for-a-moved-worker.md)
+- [Ctrl-C did not end a worker, and a new key could not join](worker-did-not-exit-or-join.md)
+- [Workers mishandled memory shortages](worker-memory-shortages.md)
+- [Every 7B stage in 8 GB](worker-memory.md)
+- [Idle workers noticed their verifier's reboot only after 10 s](workers-stayed-on-a-dead-connection.md)
+
+## Testing and measurement
+
+- [Adversaries and checks under hash audits](adversaries-under-hash-audits.md)
+- [Checks that became weaker with hash audits](checks-weakened-by-hash-audits.md)
+- [Comparing a run's weights with one process](equivalence-test.md)
+
+Up to release 0.5.0:
+
+- [Adversaries: what they are for and what they found](adversaries.md)
+- [Attack measurements, and the deadline for evictions](attack-measurements.md)
+- [Attack results of release 0.4.0](attack-results-of-0.4.0.md)
+- [`attempts_to_evict` was too low](attempts-to-evict-was-too-low.md)
+- [The baseline commit](baseline.md)
+- [The checkers were weaker than the promises](checkers-were-weaker-than-the-promises.md)
+- [Long clean runs on real processes](clean-runs-on-real-processes.md)
+- [The key `target` crashed the worker of a custom adversary](custom-target-crashed-a-worker.md)
+- [The test of an interrupted eviction did not wait for a leader](eviction-test-did-not-wait-for-a-leader.md)
+- [The fault matrix did not record one of its own outages](fault-matrix-hid-an-outage.md)
+- [Fault results of release 0.4.0](fault-results-of-0.4.0.md)
+- [Fault tests were weakened after failures](fault-tests-were-weakened.md)
+- [The closed-loop harness](harness.md)
+- [History checker and fault tests](history-checker.md)
+- [Honest runs with random configurations](honest-stress.md)
+- [Attacks written from the audit's source](independent-attacks.md)
+- [The test of quiet attackers failed when known losses gave the last strike](known-losses-preempted-an-audit-test.md)
+- [Late evictions in 14 simulator seeds (open)](late-evictions-in-the-simulator.md)
+- [The long runs of release 0.5.0](long-runs-of-0.5.0.md)
+- [Performance and fault measurements of release 0.4.0](performance-of-0.4.0.md)
+- [A fair baseline from the published method](published-method.md)
+- [Faults on real machines](real-machine-faults.md)
+- [Refusals made a built-in attacker honest again](refusals-interrupted-an-attack.md)
+- [The rejected designs on a running cluster](rejected-designs.md)
+- [A local run of 0.3.0 with a removed adversary did not resume](removed-adversary-blocks-upgrade.md)
+- [Removed benchmarks](removed-benchmarks.md)
+- [Simulator](simulator.md)
+
+## Open leads
+
+Up to release 0.5.0:
+
+- [Untried leads](untried-leads.md)
