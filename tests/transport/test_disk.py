@@ -3,12 +3,14 @@
 import asyncio
 import errno
 import os
+import random
 import sys
 import tracemalloc
 from unittest import mock
 
 import pytest
 
+from stagewise.transport.direct_io import BLOCK_BYTES
 from stagewise.transport.disk import SystemDisk
 
 
@@ -22,6 +24,28 @@ def test_files_are_written_listed_read_and_deleted(tmp_path):
         await disk.delete_files(["blobs/b", "blobs/missing"])
         assert await disk.read_file("blobs/b") is None
 
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("has_direct_io", [True, False])
+@pytest.mark.parametrize("size", [BLOCK_BYTES - 1, BLOCK_BYTES, 2 * BLOCK_BYTES + 4097])
+def test_large_files_keep_their_content(tmp_path, monkeypatch, size, has_direct_io):
+    async def generate_chunks():
+        for offset in range(0, size, 3_000_001):
+            yield memoryview(content)[offset : offset + 3_000_001]
+
+    async def run_test():
+        await disk.write_files({"whole": content})
+        await disk.write_stream(generate_chunks(), lambda: "streamed")
+        for name in ("whole", "streamed"):
+            assert (tmp_path / name).read_bytes() == content
+            for offset in (0, 1, BLOCK_BYTES, 2 * BLOCK_BYTES):
+                actual = await disk.read_file(name, offset, BLOCK_BYTES)
+                assert actual == content[offset : offset + BLOCK_BYTES]
+
+    if not has_direct_io:
+        monkeypatch.setattr("fcntl.fcntl", mock.Mock(side_effect=OSError(errno.EINVAL, "")))
+    disk, content = SystemDisk(tmp_path), random.Random(0).randbytes(size)
     asyncio.run(run_test())
 
 

@@ -13,7 +13,6 @@ from collections import deque
 from collections.abc import AsyncIterable, Callable, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import BinaryIO
 
 from stagewise.files import (
     create_directory,
@@ -21,9 +20,9 @@ from stagewise.files import (
     rename_file,
     sync_directory,
     sync_file,
-    write_and_rename,
 )
 from stagewise.protocol.parts import Buffer
+from stagewise.transport.direct_io import BlockWriter, open_block_writer, read_range, write_content
 
 _TEMPORARY_DIRECTORY_NAME = ".incomplete"
 _THREAD_COUNT = 4
@@ -54,15 +53,15 @@ class SystemDisk:
         # With one thread, the clean-up after a cancellation follows the write that still runs.
         executor = ThreadPoolExecutor(1, "stream")
         try:
-            file = await asyncio.wrap_future(executor.submit(self._open_stream, stack))
+            writer = await asyncio.wrap_future(executor.submit(self._open_stream, stack))
             async for chunk in chunks:
-                writes.append(executor.submit(_append_chunk, file, chunk))
+                writes.append(executor.submit(_append_chunk, writer, chunk))
                 if len(writes) > _MAX_QUEUED_CHUNK_COUNT:
                     await _wait_for_write(writes.popleft())
             for write in writes:
                 await _wait_for_write(write)
             path = self._get_path(get_name())
-            await asyncio.wrap_future(executor.submit(_publish_file, file, path))
+            await asyncio.wrap_future(executor.submit(_publish_file, writer, path))
         finally:
             executor.submit(stack.close)
             executor.shutdown(wait=False)
@@ -101,9 +100,10 @@ class SystemDisk:
             raise ValueError(f"file name {name!r} is outside the node's directory")
         return path
 
-    def _open_stream(self, stack: contextlib.ExitStack) -> BinaryIO:
+    def _open_stream(self, stack: contextlib.ExitStack) -> BlockWriter:
         create_directory(self._temporary_directory)
-        return stack.enter_context(open_temporary_file(self._temporary_directory))
+        file = stack.enter_context(open_temporary_file(self._temporary_directory))
+        return stack.enter_context(open_block_writer(file))
 
     def _measure_free_space(self) -> int:
         create_directory(self._directory)
@@ -114,7 +114,9 @@ class SystemDisk:
         for directory in (self._temporary_directory, *directories):
             create_directory(directory)
         for path, data in files.items():
-            write_and_rename(path, data, self._temporary_directory)
+            with open_temporary_file(self._temporary_directory) as file:
+                write_content(file, data)
+                rename_file(file, path)
         for directory in directories:
             sync_directory(directory)
 
@@ -133,25 +135,26 @@ async def _wait_for_write(write: Future[None]) -> None:
     write.result()
 
 
-def _append_chunk(file: BinaryIO, chunk: Buffer) -> None:
-    file.write(chunk)
-    if file.tell() % _SYNC_INTERVAL_BYTES < len(chunk):
-        sync_file(file)
+def _append_chunk(writer: BlockWriter, chunk: Buffer) -> None:
+    writer.append_bytes(chunk)
+    if writer.size % _SYNC_INTERVAL_BYTES < len(chunk):
+        sync_file(writer.file)
 
 
-def _publish_file(file: BinaryIO, path: str) -> None:
+def _publish_file(writer: BlockWriter, path: str) -> None:
+    writer.flush_rest()
     create_directory(directory := Path(os.path.dirname(path)))
-    rename_file(file, path)
+    rename_file(writer.file, path)
     sync_directory(directory)
 
 
 def _read_file(path: str, offset: int, size: int | None) -> bytes | None:
     try:
         with open(path, "rb") as file:
-            file.seek(offset)
             # `read` allocates all of `size` first, and such large blocks fragment the heap.
             remaining_size = max(0, os.fstat(file.fileno()).st_size - offset)
-            return file.read(remaining_size if size is None else min(size, remaining_size))
+            size = remaining_size if size is None else min(size, remaining_size)
+            return read_range(file, offset, size)
     except FileNotFoundError:
         return None
 
