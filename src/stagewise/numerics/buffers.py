@@ -18,37 +18,64 @@ REUSE_MIN_BYTES = 1 << 25
 SIZE_MULTIPLE = 1 << 21
 """Update logs differ in size by a few bytes."""
 MAX_RELEASE_RATIO = 8
+MAX_POOL_RATIO = 1 + 1 / 16
+"""To the peak of the used buffers. Sizes that a step needs at different times must fit side by
+side, or each would release the others in every step. See journal/verifier-step.md."""
 
-_spare_buffers: dict[int, list[np.ndarray]] = {}
-"""By size. Each access is one atomic operation, since finalizers run on any thread."""
+
+class _BufferPool:
+    """Each access is one atomic operation, since finalizers run on any thread."""
+
+    def __init__(self) -> None:
+        self.spare_buffers: dict[int, np.ndarray] = {}
+        """By ID, least recently used first."""
+        self.peak_bytes = 0
+        self._used_sizes: dict[int, int] = {}
+
+    def take_buffer(self, size: int) -> np.ndarray:
+        spares = self.spare_buffers.copy()
+        matches = (key for key in reversed(spares) if len(spares[key]) == size)
+        taken = (self.spare_buffers.pop(key, None) for key in matches)
+        if (buffer := next((item for item in taken if item is not None), None)) is None:
+            # `malloc` would use holes in the heap, which a verifier never returns to the kernel.
+            buffer = np.frombuffer(map_memory(size), np.uint8)
+        self._used_sizes[id(buffer)] = size
+        used_bytes = sum(self._used_sizes.copy().values())
+        self.peak_bytes = max(self.peak_bytes, used_bytes)
+        self._release_spare_buffers(MAX_POOL_RATIO * self.peak_bytes - used_bytes, size)
+        return buffer
+
+    def return_buffer(self, buffer: np.ndarray) -> None:
+        del self._used_sizes[id(buffer)]
+        self.spare_buffers[id(buffer)] = buffer
+
+    def _release_spare_buffers(self, max_bytes: float, new_size: int) -> None:
+        """Release no large buffer for a small array."""
+        spares = self.spare_buffers.copy()
+        excess_bytes = sum(map(len, spares.values())) - max_bytes
+        for key, buffer in spares.items():
+            if excess_bytes > 0 and len(buffer) <= MAX_RELEASE_RATIO * new_size:
+                self.spare_buffers.pop(key, None)
+                excess_bytes -= len(buffer)
+
+
+_pool = _BufferPool()
 
 
 def allocate_bytes(count: int) -> np.ndarray:
     """Return an uninitialized uint8 array. Its memory is reused once no view of it remains."""
     if count < REUSE_MIN_BYTES:
         return np.empty(count, np.uint8)
-    size = count + -count % SIZE_MULTIPLE
-    try:
-        buffer = _spare_buffers[size].pop()
-    except (KeyError, IndexError):
-        _release_spare_buffers(size)
-        # `malloc` would use holes in the heap, which a verifier never returns to the kernel.
-        buffer = np.frombuffer(map_memory(size), np.uint8)
+    buffer = _pool.take_buffer(count + -count % SIZE_MULTIPLE)
     # Views of an array refer to its base if that is an array too, and otherwise to the array.
     array = np.frombuffer(buffer.data, np.uint8, count)
-    weakref.finalize(array, lambda: _spare_buffers.setdefault(size, []).append(buffer))
+    weakref.finalize(array, _pool.return_buffer, buffer)
     return array
 
 
 def release_all_spare_buffers() -> None:
-    _spare_buffers.clear()
-
-
-def _release_spare_buffers(new_size: int) -> None:
-    """Keep spare buffers from adding to the peak, but release no large one for a small array."""
-    for size in list(_spare_buffers):
-        if size <= MAX_RELEASE_RATIO * new_size:
-            _spare_buffers.pop(size, None)
+    _pool.spare_buffers.clear()
+    _pool.peak_bytes = 0
 
 
 def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:
