@@ -1,12 +1,21 @@
-"""The memory in which a blob is assembled from its chunks."""
+"""What receives the chunks of a blob, and the memory in which one is assembled."""
 
 import contextlib
 import mmap
 import sys
+from typing import Protocol
+
+from blake3 import blake3
 
 from stagewise.protocol.parts import Buffer
 
 MIN_MAPPED_BYTES = 64 << 20
+
+
+class ChunkConsumer(Protocol):
+    """Receives a blob before its hash is checked, so it must not fail on damaged content."""
+
+    def append_chunk(self, chunk: Buffer) -> None: ...
 
 
 class BlobBuffer:
@@ -19,7 +28,7 @@ class BlobBuffer:
         self._data: bytearray | mmap.mmap = bytearray()
         self._size = 0
 
-    def append_chunk(self, chunk: bytes) -> None:
+    def append_chunk(self, chunk: Buffer) -> None:
         start, self._size = self._size, self._size + len(chunk)
         if sys.platform == "linux" and self._size > max(len(self._data), MIN_MAPPED_BYTES):
             if isinstance(self._data, bytearray):
@@ -35,3 +44,9 @@ class BlobBuffer:
         if isinstance(self._data, bytearray):
             return bytes(self._data)
         return memoryview(self._data)[: self._size]
+
+
+def process_chunk(hasher: blake3, consumer: ChunkConsumer | None, chunk: Buffer) -> None:
+    hasher.update(chunk)
+    if consumer is not None:
+        consumer.append_chunk(chunk)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter, deque
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Callable, Iterable
 from itertools import count
 
 from blake3 import blake3
@@ -12,6 +12,7 @@ from stagewise.config import ClusterConfig
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.storage import BlobChunk, ReadBlobChunk
+from stagewise.storage.blob_buffer import ChunkConsumer, process_chunk
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.blob_progress import (
     PROGRESS_TIMEOUT_SECONDS,
@@ -51,11 +52,17 @@ class BlobDownloader:
         self._progress = progress
         self._is_background = is_background
 
-    async def download_blob(self, blob_id: BlobId, source: str | None) -> None:
+    async def download_blob(
+        self,
+        blob_id: BlobId,
+        source: str | None,
+        create_consumer: Callable[[], ChunkConsumer | None],
+    ) -> ChunkConsumer | None:
         """Try `source`, and then all verifiers at once, so that no silent one delays the copy.
 
         While one is silent, the others are asked again, because they may have the blob by now.
-        Raises `BlobUnavailableError`, or `OSError` for this disk.
+        Returns the consumer of the intact copy. Raises `BlobUnavailableError`, or `OSError` for
+        this disk.
         """
         verifiers = get_verifier_addresses(self._peers.cluster)
         peer_names = [name for name in verifiers if name != self._name]
@@ -73,11 +80,12 @@ class BlobDownloader:
                             requests |= {self._request_chunk(n, blob_id, 0): n for n in idle_names}
                         continue
                     request = next(request for request in requests if request.done())
-                    chunks = self._receive_chunks(requests.pop(request), blob_id, request)
+                    consumer = create_consumer()
+                    chunks = self._receive_chunks(requests.pop(request), blob_id, request, consumer)
                     with contextlib.suppress(BlobUnavailableError):
                         async with contextlib.aclosing(chunks):
                             await self._host.disk.write_stream(chunks, lambda: path)
-                        return
+                        return consumer
             finally:
                 cancel_tasks(requests)
         raise BlobUnavailableError(f"no reachable verifier has an intact copy of blob {blob_id}")
@@ -111,7 +119,11 @@ class BlobDownloader:
             self._pending_counts[name] -= 1
 
     async def _receive_chunks(
-        self, name: str, blob_id: BlobId, first_request: asyncio.Task[BlobChunk]
+        self,
+        name: str,
+        blob_id: BlobId,
+        first_request: asyncio.Task[BlobChunk],
+        consumer: ChunkConsumer | None,
     ) -> AsyncGenerator[memoryview, None]:
         hasher, window = blake3(), deque([first_request])
         offsets, is_last = count(self._chunk_bytes, self._chunk_bytes), False
@@ -121,7 +133,10 @@ class BlobDownloader:
                 is_last = len(chunk) < self._chunk_bytes
                 while not is_last and len(window) < CHUNK_WINDOW:
                     window.append(self._request_chunk(name, blob_id, next(offsets)))
-                hasher.update(chunk)  # A thread would first wait behind the checks of a step.
+                if consumer is None:
+                    hasher.update(chunk)  # A thread would first wait behind the checks of a step.
+                else:
+                    await self._host.run_blocking(process_chunk, hasher, consumer, chunk)
                 self._progress[blob_id] += 1
                 yield chunk
         except (OSError, RequestError) as error:

@@ -7,7 +7,6 @@ hold a few chunks in memory.
 """
 
 import asyncio
-import contextlib
 import logging
 import math
 from collections import Counter, deque
@@ -21,7 +20,7 @@ from collections.abc import (
     Sequence,
 )
 from itertools import count
-from typing import Protocol, TypeVar
+from typing import TypeVar, cast
 
 from blake3 import blake3
 
@@ -39,7 +38,7 @@ from stagewise.protocol.storage import (
     ReadBlobChunk,
     StoreBlobs,
 )
-from stagewise.storage.blob_buffer import BlobBuffer
+from stagewise.storage.blob_buffer import BlobBuffer, ChunkConsumer, process_chunk
 from stagewise.storage.blob_download import BlobDownloader
 from stagewise.storage.blob_id import (
     BLOB_DIRECTORY,
@@ -74,14 +73,8 @@ READ_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
-
-class ChunkConsumer(Protocol):
-    """Receives a blob before its hash is checked, so it must not fail on damaged content."""
-
-    def append_chunk(self, chunk: bytes) -> None: ...
-
-
 Consumer = TypeVar("Consumer", bound=ChunkConsumer)
+_ConsumerFactory = Callable[[], ChunkConsumer | None]
 
 
 def create_blob_id(expiry: int, data: Buffer) -> BlobId:
@@ -113,7 +106,7 @@ class BlobStore:
         self._leases = BlobLeases(host.disk)
         self._ledger = LedgerState()
         """Of the last garbage collection."""
-        self._repairs: dict[BlobId, asyncio.Task[None]] = {}
+        self._repairs: dict[BlobId, asyncio.Task[ChunkConsumer | None]] = {}
         self._last_write_time = self._background_time = -math.inf
         self._background_ids: set[BlobId] = set()
         self._foreground_writes: list[asyncio.Future[None]] = []
@@ -153,31 +146,22 @@ class BlobStore:
     async def stream_blob(
         self, blob_id: BlobId, create_consumer: Callable[[], Consumer], source: str | None = None
     ) -> Consumer:
-        """Return a consumer that has received an intact copy, after `repair_blob` if necessary."""
+        """Return a consumer that has received an intact copy, which this disk then has too."""
+        if await self._check_stored_blob(blob_id, consumer := create_consumer()):
+            return consumer
+        del consumer
+        if (receiver := await self._join_repair(blob_id, source, create_consumer)) is not None:
+            return cast(Consumer, receiver)
         if not await self._check_stored_blob(blob_id, consumer := create_consumer()):
-            consumer = create_consumer()
-            await self.repair_blob(blob_id, source)
-            if not await self._check_stored_blob(blob_id, consumer):
-                raise _create_read_error(blob_id)
+            raise _create_read_error(blob_id)
         return consumer
-
-    async def prefetch_blobs(self, blob_ids: Iterable[BlobId]) -> None:
-        """Download those that have no file, in order. A later read reports any error."""
-        with contextlib.suppress(BlobUnavailableError, OSError):
-            stored = set(await self._list_blobs())
-            for blob_id in blob_ids:
-                if blob_id not in stored and blob_id not in self._intact:
-                    await self.repair_blob(blob_id)
 
     async def repair_blob(self, blob_id: BlobId, source: str | None = None) -> None:
         """Unless this disk has an intact copy, download one, preferably from `source`.
 
         Raises `BlobUnavailableError`, or `OSError`.
         """
-        if blob_id not in self._repairs:
-            task = self._repairs[blob_id] = asyncio.create_task(self._run_repair(blob_id, source))
-            task.add_done_callback(lambda _: consume_outcome(self._repairs.pop(blob_id)))
-        await asyncio.shield(self._repairs[blob_id])
+        await self._join_repair(blob_id, source, lambda: None)
 
     async def write_in_background(
         self, expiry: int, parts: Iterator[Buffer], expected_id: BlobId = ""
@@ -305,21 +289,19 @@ class BlobStore:
         self, blob_id: BlobId, consumer: ChunkConsumer | None = None
     ) -> bool:
         """Hash the file as the device has it, and delete it if it is damaged."""
-
-        def process_chunk(chunk: bytes) -> None:
-            hasher.update(chunk)
-            if consumer is not None:
-                consumer.append_chunk(chunk)
-
-        hasher = blake3()
-        for offset in count(0, CHUNK_BYTES):
-            chunk = await self._read_file(blob_id, offset, CHUNK_BYTES, is_uncached=offset == 0)
+        hasher, chunk = blake3(), await self._read_file(blob_id, 0, CHUNK_BYTES, is_uncached=True)
+        for offset in count(CHUNK_BYTES, CHUNK_BYTES):
             if chunk is None:
                 return False
-            await self._host.run_blocking(process_chunk, chunk)
             self._progress[blob_id] += 1
+            processing = self._host.run_blocking(process_chunk, hasher, consumer, chunk)
             if len(chunk) < CHUNK_BYTES:
+                await processing
                 break
+            # Direct I/O has no read-ahead.
+            chunk, _ = await asyncio.gather(
+                self._read_file(blob_id, offset, CHUNK_BYTES), processing
+            )
         return await self._record_check(blob_id, blob_id.endswith(hasher.hexdigest()))
 
     async def _read_file(
@@ -409,20 +391,37 @@ class BlobStore:
             raise BlobUnavailableError(f"{self._name} does not have blob {request.blob_id}")
         return BlobChunk(memoryview(data))
 
-    async def _run_repair(self, blob_id: BlobId, source: str | None) -> None:
-        async def check_or_download() -> None:
+    async def _join_repair(
+        self, blob_id: BlobId, source: str | None, create_consumer: _ConsumerFactory
+    ) -> ChunkConsumer | None:
+        """Return None, unless this call has started a download."""
+        if blob_id in self._repairs:
+            await asyncio.shield(self._repairs[blob_id])
+            return None
+        task = asyncio.create_task(self._run_repair(blob_id, source, create_consumer))
+        self._repairs[blob_id] = task
+        task.add_done_callback(lambda _: consume_outcome(self._repairs.pop(blob_id)))
+        return await asyncio.shield(task)
+
+    async def _run_repair(
+        self, blob_id: BlobId, source: str | None, create_consumer: _ConsumerFactory
+    ) -> ChunkConsumer | None:
+        async def check_or_download() -> ChunkConsumer | None:
             async with self._release_lock:  # A pending deletion must not follow the check.
                 pass
-            if not await self._check_stored_blob(blob_id):
-                await self._downloader.download_blob(blob_id, source)
-                if blob_id in self._unreadable and not await self._check_stored_blob(blob_id):
-                    raise _create_read_error(blob_id)
-                self._intact.add(blob_id)
+            if await self._check_stored_blob(blob_id):
+                return None
+            consumer = await self._downloader.download_blob(blob_id, source, create_consumer)
+            if blob_id in self._unreadable and not await self._check_stored_blob(blob_id):
+                raise _create_read_error(blob_id)
+            self._intact.add(blob_id)
+            return consumer
 
         async def get_progress() -> int:
             return self._progress[blob_id]
 
-        await wait_with_progress(check_or_download(), get_progress, f"a transfer on {self._name}")
+        subject = f"a transfer on {self._name}"
+        return await wait_with_progress(check_or_download(), get_progress, subject)
 
 
 def select_garbage(blob_ids: set[BlobId], state: LedgerState) -> set[BlobId]:

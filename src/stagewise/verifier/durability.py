@@ -255,19 +255,18 @@ class StageStorage:
             )
 
     async def _replay_chain(self, stored: StoredStage) -> StateBuilder:
-        """Overlap the downloads, the reads and the replay."""
+        """Overlap the downloads or reads of the logs with their replay."""
         blobs, reads = self._blobs, deque[asyncio.Task[Buffer]]()
-        prefetch = asyncio.create_task(blobs.prefetch_blobs(stored.blob_ids))
         new_reads = (asyncio.create_task(blobs.fetch_blob(blob_id)) for blob_id in stored.updates)
         try:
-            builder = await blobs.stream_blob(stored.snapshot, lambda: StateBuilder(self._layout))
             reads.extend(itertools.islice(new_reads, REPLAY_READ_COUNT))
+            builder = await blobs.stream_blob(stored.snapshot, lambda: StateBuilder(self._layout))
             while reads:
                 log = await reads.popleft()
                 reads.extend(itertools.islice(new_reads, 1))
                 await self._host.run_blocking(builder.replay_log, log)
         finally:
-            cancel_tasks([prefetch, *reads])
+            cancel_tasks(reads)
         return builder
 
     def _choose_expiry(self, ledger: LedgerState) -> int:
