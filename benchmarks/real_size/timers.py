@@ -2,8 +2,10 @@
 
 import asyncio
 import mmap
+import threading
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from stagewise.training import state
@@ -43,13 +45,28 @@ def install_timers(directory: Path) -> None:
         counters.truncate(COUNTER_LAYOUT.size)
         PROCESS_TRAFFIC.set_buffer(memoryview(mmap.mmap(counters.fileno(), 0)))
 
-    def record_duration(name: str, start_time: float) -> None:
-        file.write(f"{name} {start_time} {time.time() - start_time}\n".encode())
+    def record_duration(name: str, start_time: float, cpu_seconds: float = 0.0) -> None:
+        file.write(f"{name} {start_time} {time.time() - start_time} {cpu_seconds}\n".encode())
+
+    def count_cpu_time(totals, function, *arguments, **options):
+        outer_totals, start_seconds = getattr(thread, "totals", ()), time.thread_time()
+        thread.totals = (*outer_totals, *totals)
+        try:
+            return function(*arguments, **options)
+        finally:
+            thread.totals = outer_totals
+            for total in totals:
+                total.append(time.thread_time() - start_seconds)
+
+    def submit_counted_task(executor, *arguments):
+        """A task counts toward the parts that started it."""
+        return submit_task(executor, count_cpu_time, getattr(thread, "totals", ()), *arguments)
 
     def create_timed_function(name, function):
         def run_function(*arguments, **options):
-            start_time, result = time.time(), function(*arguments, **options)
-            record_duration(name, start_time)
+            start_time, total = time.time(), []
+            result = count_cpu_time([total], function, *arguments, **options)
+            record_duration(name, start_time, sum(total))
             return result
 
         async def run_coroutine(*arguments):
@@ -65,6 +82,8 @@ def install_timers(directory: Path) -> None:
             await asyncio.sleep(TIMER_SECONDS)
             record_duration("event_loop_stall", due_time)
 
+    thread, submit_task = threading.local(), ThreadPoolExecutor.submit
+    ThreadPoolExecutor.submit = submit_counted_task
     for name, (owner, attribute) in PARTS.items():
         setattr(owner, attribute, create_timed_function(name, getattr(owner, attribute)))
     run_stage = HostedStage.run
@@ -83,16 +102,20 @@ def read_traffic(directory: Path) -> tuple[int, int]:
 def summarize_durations(
     directory: Path, start_time: float, step_count: int
 ) -> dict[str, list[float]]:
-    """Return each part's wall time in a step, and its longest call, after `start_time`.
+    """Return each part's wall and CPU time in a step, and its longest call, after `start_time`.
 
     Calls in different threads overlap, and `optimizer` includes `orthogonalization`.
     """
-    durations = defaultdict(list)
+    durations, cpu_totals = defaultdict(list), defaultdict(float)
     for line in (directory / FILE_NAME).read_text().split("\n")[:-1]:
-        name, call_time, duration = line.split()
+        name, call_time, duration, cpu_seconds = line.split()
         if float(call_time) + float(duration) >= start_time:
             durations[name].append(float(duration))
+            cpu_totals[name] += float(cpu_seconds)
     return {
-        name: [round(sum(values) / step_count, 3), round(max(values), 3)]
+        name: [
+            round(x, 2)
+            for x in (sum(values) / step_count, cpu_totals[name] / step_count, max(values))
+        ]
         for name, values in sorted(durations.items())
     }
