@@ -98,12 +98,12 @@ def compile_kernel(*signatures: Any, **options: Any) -> Callable[[Callable[..., 
     return decorate
 
 
-def compile_helper(function: Callable[..., Any], is_inlined: bool = False) -> Any:
+def compile_helper(function: Callable[..., Any], is_inlined: bool = False, **options: Any) -> Any:
     """Like `compile_kernel`, for a function that only kernels call.
 
     It gets neither a wrapper for Python nor a cache file, which saves most of its compilation time.
     """
-    options: Any = {"no_cpython_wrapper": True, "forceinline": is_inlined}
+    options |= {"no_cpython_wrapper": True, "forceinline": is_inlined}
     helper: Any = numba.njit(**_OPTIONS, **options)(function)
     # numba would compile another copy for each constant argument.
     get_call_template = helper.get_call_template
@@ -116,3 +116,11 @@ def compile_helper(function: Callable[..., Any], is_inlined: bool = False) -> An
 def inline_helper(function: Callable[..., Any]) -> Any:
     """Like `compile_helper`. LLVM copies the function into each caller."""
     return compile_helper(function, is_inlined=True)
+
+
+def compile_borrowing_helper(function: Callable[..., Any]) -> Any:
+    """Like `compile_helper`, for a function that neither allocates nor returns an array.
+
+    It counts no references, which takes an atomic instruction for each array and slice.
+    """
+    return compile_helper(function, _nrt=False)

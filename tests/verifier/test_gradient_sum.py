@@ -15,9 +15,9 @@ from stagewise.verifier.attempt.gradient_sum import (
 LAYOUT = create_layout(ModelConfig(hidden_size=72), 15)
 
 
-@pytest.mark.parametrize("tile_size", [1000, gradient_sum.RANGE_SIZE])
-def test_sum_matches_the_decoded_uploads(monkeypatch, tile_size):
-    monkeypatch.setattr(gradient_sum, "RANGE_SIZE", tile_size)
+@pytest.mark.parametrize("tile_count", [1, 17, gradient_sum.TASK_TILE_COUNT])
+def test_sum_matches_the_decoded_uploads(monkeypatch, tile_count):
+    monkeypatch.setattr(gradient_sum, "TASK_TILE_COUNT", tile_count)
     decoders, expected = [], torch.zeros(LAYOUT.parameter_count)
     factors = np.array([0.5, 1, 2, 0.25, 4], np.float32)
     for seed, name in enumerate(("int0.5", "int2", "int8", "bfloat16", "float32")):

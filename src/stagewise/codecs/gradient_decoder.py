@@ -18,9 +18,14 @@ from stagewise.codecs.rotation_kernels import (
 )
 from stagewise.codecs.trellis_kernels import decode_levels
 from stagewise.exact.cpu import matrices
-from stagewise.exact.cpu.matrices import ELEMENT_BYTES, Matrix
+from stagewise.exact.cpu.matrices import ELEMENT_BYTES, VECTOR_BYTES, Matrix
 from stagewise.exact.cpu.vectors import convert_to_floats
-from stagewise.jit import compile_helper, compile_kernel, create_input_type
+from stagewise.jit import (
+    compile_borrowing_helper,
+    compile_helper,
+    compile_kernel,
+    create_input_type,
+)
 from stagewise.protocol.parts import Buffer
 
 DecoderOperands = tuple[np.ndarray, int, int, np.ndarray, RotationArrays, np.ndarray]
@@ -31,16 +36,25 @@ OPERANDS_TYPE = types.Tuple(
 )
 
 
-@compile_helper
-def _decode_tile(operands: DecoderOperands, tile_index: int, buffer: Matrix) -> None:
-    """Write the values of one tile to the start of `buffer`, which has room for four tiles."""
+@compile_borrowing_helper
+def add_tile(
+    operands: DecoderOperands, tile_index: int, factor: np.float32, sums: Matrix, scratch: Matrix
+) -> None:
+    """Add `factor` times a tile to `sums` [block size, 16]. `scratch` has room for two tiles."""
     packed, bit_count, group_size, scales, rotation, points = operands
-    size = buffer.row_count // 4
-    tile = matrices.slice_rows(buffer, 2 * size, size)
-    spare = matrices.slice_rows(buffer, 3 * size, size)
-    first_block = tile_index * TILE_BLOCK_COUNT
+    size, first_block = sums.row_count, tile_index * TILE_BLOCK_COUNT
+    is_zero = True  # Like most of an embedding's gradient.
+    for block in range(first_block, first_block + TILE_BLOCK_COUNT):
+        if scales[block] != 0:
+            is_zero = False
+            break
+    if is_zero:
+        return
+    tile, spare = matrices.slice_rows(scratch, 0, size), matrices.slice_rows(scratch, size, size)
     packed_size = -(-size // group_size * bit_count // 8)
     code_rows = view_byte_rows(packed, tile_index * packed_size, packed_size)
+    for row in range(2 * packed_size, 3 * packed_size, VECTOR_BYTES // TILE_BLOCK_COUNT):
+        matrices.prefetch_vector(code_rows, row, 0)
     if bit_count == CODE_BITS:
         for row in range(size):
             store_row(tile, row, (load_bytes(code_rows, row) & MAX_CODE) * 2 - MAX_CODE)
@@ -49,11 +63,17 @@ def _decode_tile(operands: DecoderOperands, tile_index: int, buffer: Matrix) -> 
     tile, signs = unrotate_tile(tile, spare, rotation), view_block_signs(rotation, tile_index)
     factors = matrices.load_vector(matrices.view_array(scales), 0, first_block) * (1 / GAIN)
     for row in range(size):
-        values = convert_to_floats(load_row(tile, row) * load_bytes(signs, row))
-        matrices.store_vector(tile, row, 0, values * factors)
+        values = convert_to_floats(load_row(tile, row) * load_bytes(signs, row)) * factors
+        matrices.store_vector(sums, row, 0, matrices.load_vector(sums, row, 0) + values * factor)
+
+
+@compile_helper
+def transpose_tile(values: np.ndarray, tile: Matrix) -> None:
+    """Write the blocks of `tile` to the start of `values`, one after the other."""
+    size, start = tile.row_count, matrices.view_array(values).address
     for first_row in range(0, size, TILE_BLOCK_COUNT):
         row = max(min(first_row, size - TILE_BLOCK_COUNT), 0)
-        address = buffer.address + row * ELEMENT_BYTES
+        address = start + row * ELEMENT_BYTES
         blocks = Matrix(address, size * ELEMENT_BYTES, TILE_BLOCK_COUNT, TILE_BLOCK_COUNT)
         matrices.transpose_rows(blocks, matrices.slice_rows(tile, row, TILE_BLOCK_COUNT))
 
@@ -88,13 +108,16 @@ def add_values(
         return
     size, decoded_index = rotation[0].shape[1], -1
     buffer = matrices.allocate_padded(4 * size, TILE_BLOCK_COUNT)
-    values = buffer[:size].reshape(-1)
+    values, tile = buffer[:size].reshape(-1), matrices.view_array(buffer[3 * size :])
+    scratch = matrices.view_array(buffer[size:])
     for row in range(len(sums)):
         column = 0
         while column < sums.shape[1]:
             tile_index, offset = divmod(start + row * stride + column, len(values))
             if tile_index != decoded_index:
-                _decode_tile(operands, tile_index, matrices.view_array(buffer))
+                buffer.reshape(-1)[3 * len(values) :] = 0
+                add_tile(operands, tile_index, np.float32(1), tile, scratch)
+                transpose_tile(values, tile)
                 decoded_index = tile_index
             _add_scaled(sums[row, column:], values[offset:], factor)
             column += len(values) - offset

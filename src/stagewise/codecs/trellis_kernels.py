@@ -15,7 +15,7 @@ from stagewise.codecs.trellis import (
     SUBSET_MASKS,
     UNREACHABLE_KEY,
 )
-from stagewise.exact.cpu.matrices import Matrix, define_operation, slice_rows
+from stagewise.exact.cpu.matrices import ELEMENT_BYTES, Matrix, define_operation, slice_rows
 from stagewise.exact.cpu.vectors import (
     INTEGER_VECTOR,
     INTEGERS,
@@ -24,7 +24,7 @@ from stagewise.exact.cpu.vectors import (
     select_if_less,
     select_min,
 )
-from stagewise.jit import compile_helper, inline_helper
+from stagewise.jit import compile_borrowing_helper, compile_helper, inline_helper
 from stagewise.numerics.vectors import LANE_COUNT
 
 SCRATCH_ROWS_PER_VALUE = SUBSET_COUNT + STATE_COUNT + 1
@@ -41,14 +41,13 @@ def _permute_lanes(builder: ir.IRBuilder, address: Any, indices: Any) -> ir.Valu
     return result
 
 
-@compile_helper
-def decode_levels(
-    packed_points: np.ndarray, group_size: int, bit_count: int, packed: Matrix, levels: Matrix
+@inline_helper
+def _decode_groups(
+    address: int, point_count: int, group_size: int, bit_count: int, packed: Matrix, levels: Matrix
 ) -> None:
-    """Write the `levels` of the codes in `packed`."""
     # With a vector for each bit of the state, a group depends on the last by one instruction.
     low = middle = high = stream = broadcast_integer(0)
-    stream_bits, byte, address = 0, 0, int(np.intp(packed_points.ctypes.data))
+    stream_bits = byte = 0
     for row in range(0, levels.row_count, group_size):
         if stream_bits < bit_count:
             stream |= (load_bytes(packed, byte) & 0xFF) << stream_bits
@@ -57,12 +56,27 @@ def decode_levels(
         low, middle, high = middle ^ low, high ^ stream, low
         stream, stream_bits = stream >> bit_count, stream_bits - bit_count
         points = _permute_lanes(address, indices)
-        for first in range(LANE_COUNT, len(packed_points), LANE_COUNT):
-            later_points = _permute_lanes(address + first * packed_points.itemsize, indices)
+        for first in range(LANE_COUNT, point_count, LANE_COUNT):
+            later_points = _permute_lanes(address + first * ELEMENT_BYTES, indices)
             points = select_if_less(indices, first, points, later_points)
         for offset in range(group_size):
             store_row(levels, row + offset, points >> 24)
             points <<= 8
+
+
+@compile_borrowing_helper
+def decode_levels(
+    packed_points: np.ndarray, group_size: int, bit_count: int, packed: Matrix, levels: Matrix
+) -> None:
+    """Write the `levels` of the codes in `packed`."""
+    address, point_count = int(np.intp(packed_points.ctypes.data)), len(packed_points)
+    # Constants remove the inner loops for the usual codecs, `int1` and `int1.25`.
+    if group_size == 1 and bit_count == 1:
+        _decode_groups(address, LANE_COUNT, 1, 1, packed, levels)
+    elif group_size == 4 and bit_count == 5:
+        _decode_groups(address, 4 * LANE_COUNT, 4, 5, packed, levels)
+    else:
+        _decode_groups(address, point_count, group_size, bit_count, packed, levels)
 
 
 @inline_helper

@@ -7,7 +7,6 @@ therefore limits those libraries to one thread, and splits a large operation int
 
 import contextvars
 import functools
-import math
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -84,10 +83,10 @@ def map_index_ranges(
 
 def map_row_ranges(function: Callable[..., Result], *arrays: np.ndarray) -> list[Result]:
     """Call `function` on views of corresponding rows of `arrays`, possibly on several threads."""
-    if arrays[0].size < PARALLEL_MIN_ELEMENTS:
+    if (size := max(array.size for array in arrays)) < PARALLEL_MIN_ELEMENTS:
         return [function(*arrays)]
     return map_index_ranges(
         lambda start, stop: function(*(array[start:stop] for array in arrays)),
         len(arrays[0]),
-        math.prod(arrays[0].shape[1:]),
+        size // len(arrays[0]),
     )

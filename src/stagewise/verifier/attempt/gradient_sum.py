@@ -12,16 +12,21 @@ from stagewise.codecs.gradient_decoder import (
     OPERANDS_TYPE,
     DecoderOperands,
     GradientDecoder,
+    add_tile,
     add_values,
+    transpose_tile,
 )
 from stagewise.codecs.rotation import TILE_BLOCK_COUNT
+from stagewise.exact.cpu.matrices import allocate_padded, slice_rows, view_array
 from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import get_task_thread_count, map_row_ranges, map_tasks
 
-RANGE_SIZE = 1 << 16
-"""The values to which all uploads are added before the next ones."""
+GROUP_TILE_COUNT = 16
+"""The tiles to which all uploads are added before the next ones. They stay in the L2 cache."""
+TASK_TILE_COUNT = 1024
+"""Each task must regain the interpreter lock, for which the sockets' threads compete."""
 _UPLOADS_TYPE = types.ListType(OPERANDS_TYPE)
 
 
@@ -36,14 +41,35 @@ def _append_upload(uploads: list[DecoderOperands], operands: DecoderOperands) ->
     uploads.append(operands)
 
 
-@compile_kernel(types.void(_UPLOADS_TYPE, types.float32[::1], types.int64, types.float32[::1]))
-def _sum_range(
-    uploads: list[DecoderOperands], factors: np.ndarray, start: int, sums: np.ndarray
+@compile_kernel(
+    types.void(_UPLOADS_TYPE, types.float32[::1], *[types.int64] * 2, types.float32[::1])
+)
+def _sum_tiles(
+    uploads: list[DecoderOperands], factors: np.ndarray, size: int, start: int, sums: np.ndarray
 ) -> None:
-    """A call for each upload would spend most of its time waiting for the interpreter lock."""
-    sums[:] = 0
-    for index, operands in enumerate(uploads):
-        add_values(operands, start, 0, factors[index], sums.reshape(1, -1))
+    """Sum a group of tiles in the layout of the codes, and transpose only their sum."""
+    tile_size = size * TILE_BLOCK_COUNT
+    buffer = allocate_padded((GROUP_TILE_COUNT + 3) * size, TILE_BLOCK_COUNT)
+    flat = buffer.reshape(-1)
+    scratch, tiles = view_array(buffer[size:]), view_array(buffer[3 * size :])
+    for first in range(0, len(sums), GROUP_TILE_COUNT * tile_size):
+        group, first_tile = (
+            sums[first:][: GROUP_TILE_COUNT * tile_size],
+            (start + first) // tile_size,
+        )
+        tile_count, flat[3 * tile_size :] = -(-len(group) // tile_size), 0
+        for index, operands in enumerate(uploads):
+            for offset in range(tile_count if operands[2] else 0):
+                tile = slice_rows(tiles, offset * size, size)
+                add_tile(operands, first_tile + offset, factors[index], tile, scratch)
+        for offset in range(tile_count):
+            transpose_tile(flat, slice_rows(tiles, offset * size, size))
+            target = group[offset * tile_size :][:tile_size]
+            for index in range(len(target)):
+                target[index] = flat[index]
+        for index, operands in enumerate(uploads):
+            if not operands[2]:
+                add_values(operands, start + first, 0, factors[index], group.reshape(1, -1))
 
 
 def compute_upload_factors(
@@ -62,15 +88,17 @@ def compute_upload_factors(
 def sum_uploads(
     layout: StageLayout, decoders: Sequence[GradientDecoder], factors: np.ndarray
 ) -> Tensor:
-    total = allocate_floats(layout.parameter_count)
-    alignment = TILE_BLOCK_COUNT * select_gradient_block_size(layout)
-    values, stride = total.numpy(), RANGE_SIZE + -RANGE_SIZE % alignment
-    uploads = _create_upload_list()
-    for decoder in decoders:
-        _append_upload(uploads, decoder.operands)
-    starts = range(0, len(values), stride)
-    ranges = [(uploads, factors, start, values[start : start + stride]) for start in starts]
-    map_tasks(_sum_range, ranges, get_task_thread_count(len(decoders) * layout.parameter_count))
+    total, size = allocate_floats(layout.parameter_count), select_gradient_block_size(layout)
+    values, stride = total.numpy(), TASK_TILE_COUNT * TILE_BLOCK_COUNT * size
+
+    def sum_range(start: int) -> None:
+        uploads = _create_upload_list()  # Threads would contend for shared reference counts.
+        for decoder in decoders:
+            _append_upload(uploads, decoder.operands)
+        _sum_tiles(uploads, factors, size, start, values[start : start + stride])
+
+    starts = [(start,) for start in range(0, len(values), stride)]
+    map_tasks(sum_range, starts, get_task_thread_count(len(decoders) * layout.parameter_count))
     return total
 
 
