@@ -38,6 +38,7 @@ COMMAND_SUMMARIES = {
     "resume": "Resume a paused run.",
     "configure": "Change the settings of a running run.",
     "rollback": "Return a run to a retained earlier step.",
+    "checkpoint": "List the stored steps, or pin one to keep it for good.",
     "evict": "Evict a worker permanently.",
     "rotate-credentials": "Replace the run's secret and the keys of its trusted nodes.",
     "audit": "Check the ledger and the stored weights.",

@@ -1,16 +1,14 @@
 """`stagewise rollback`."""
 
-import contextlib
-
 import click
 
 from stagewise.cli.formatting import print_pending_changes
+from stagewise.cli.leader import find_leader
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.control import NoLeaderError, call_leader, request_change
+from stagewise.deployment.control import request_change
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_stored_status
-from stagewise.protocol.status import Applied, GetStatus, RequestRollback, RunStatus
+from stagewise.protocol.status import Applied, RequestRollback
 
 
 @click.command("rollback")
@@ -23,13 +21,13 @@ from stagewise.protocol.status import Applied, GetStatus, RequestRollback, RunSt
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 @pass_run_directory
 def command(run_directory: RunDirectory, step_count: int | None, is_confirmed: bool) -> None:
-    """Return a run to a retained step, and delete the later ones. This cannot be undone.
+    """Return a run to a retained step, and delete the later ones, unless they are pinned.
 
-    The weights, the optimizer, the schedule and the data cursor become those of that step.
-    Settings, enrolments, evictions and strikes stay as they are now.
+    This cannot be undone. The weights, the optimizer, the schedule and the data cursor become
+    those of that step. Settings, enrolments, evictions and strikes stay as they are now.
     The verifiers' baselines restart, because they describe the later weights.
     """
-    status, leader_context = _find_run(run_directory)
+    status, leader_context = find_leader(run_directory)
     print_pending_changes(status)
     retained = (0, *status.retained_steps) if status.retains_initial_step else status.retained_steps
     earlier = [step for step in retained if step < status.committed_step_count]
@@ -47,22 +45,8 @@ def command(run_directory: RunDirectory, step_count: int | None, is_confirmed: b
         raise DeploymentError(f"the run cannot return to --step {step_count}. {listing}")
     if not is_confirmed:
         question = f"Keep {step_count:,} of {status.committed_step_count:,} committed steps?"
-        click.confirm(f"{question} The others are deleted permanently.", abort=True)
+        click.confirm(f"{question} Unless pinned, the others are deleted permanently.", abort=True)
     request = RequestRollback(step_count)
     with leader_context:
         reply = request_change(run_directory, request, Applied)
     click.echo(f"Rolled back from {reply.committed_step_count} to {step_count} committed steps.")
-
-
-def _find_run(
-    run_directory: RunDirectory,
-) -> tuple[RunStatus, contextlib.AbstractContextManager[None]]:
-    """Return the status, and a context within which a coordinator leads."""
-    try:
-        return call_leader(run_directory, GetStatus(), RunStatus), contextlib.nullcontext()
-    except NoLeaderError as error:
-        if not (error.is_stopped and run_directory.launcher_directory.exists()):
-            raise
-    from stagewise.launcher.maintenance import run_trusted_nodes
-
-    return read_stored_status(run_directory), run_trusted_nodes(run_directory)

@@ -84,6 +84,7 @@ def _format_overview(status: RunStatus) -> str:
         "workers": workers or "none",
         "settings": f"revision {status.settings.get(REVISION_KEY, 0)}",
         "retained steps": ", ".join(map(str, status.retained_steps)) or "none",
+        "pinned steps": ", ".join(map(str, status.pinned_steps)) or "none",
     }
     return "\n".join(f"{label:<16}{value}" for label, value in rows.items())
 

@@ -1,9 +1,10 @@
-"""Checks that new settings fit the verifiers that hold the stages. Pure."""
+"""Checks that new settings and pinned steps fit the verifiers that hold the stages. Pure."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.placement import ClusterView, find_machine_shortage
+from stagewise.protocol.trusted import Capacity
 from stagewise.storage.footprint import (
     Footprint,
     count_final_checkpoints,
@@ -33,6 +34,19 @@ def find_settings_shortage(
             shortage = shortage or find_disk_shortage(capacity, new, held)
         if shortage:
             return f"with these settings, {name} {shortage}"
+    return None
+
+
+def find_pin_shortage(
+    config: RunConfig, ledger: LedgerState, capacities: Mapping[str, Capacity | None]
+) -> str | None:
+    """Return which disk could not reach the last step with one more checkpoint."""
+    count = count_final_checkpoints(config, ledger) + 1
+    footprints = estimate_current_footprints(config, ledger, count)
+    for name, capacity in capacities.items():
+        held = [index for index, item in enumerate(ledger.placements) if name in item.holders]
+        if capacity and (shortage := find_disk_shortage(capacity, footprints, held)):
+            return f"with one more pinned step, {name} {shortage}"
     return None
 
 

@@ -6,7 +6,7 @@ reply on a connection is thus sent while the command runs, and determines its or
 """
 
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.status import ChangeRequest, RequestRollback, SetPaused
+from stagewise.protocol.status import ChangeRequest, RequestRollback, SetPaused, SetPinned
 
 
 class CommandOrder:
@@ -14,7 +14,7 @@ class CommandOrder:
 
     def __init__(self) -> None:
         self._next_number = self._first_number_of_term = 0
-        self._last_numbers: dict[type[Message], int] = {}
+        self._last_numbers: dict[object, int] = {}
 
     def begin_term(self) -> None:
         self._first_number_of_term = self._next_number
@@ -28,7 +28,8 @@ class CommandOrder:
         if isinstance(request, ChangeRequest) and number < self._first_number_of_term:
             raise RequestError("not_leader", "it took the lead after the command had started")
         # Evictions and revocations commute, and settings have a revision.
-        if isinstance(request, SetPaused | RequestRollback):
-            if number < self._last_numbers.get(type(request), number):
+        if isinstance(request, SetPaused | RequestRollback | SetPinned):
+            subject = request.step_count if isinstance(request, SetPinned) else type(request)
+            if number < self._last_numbers.get(subject, number):
                 raise RequestError("refused", "a later command has superseded this one")
-            self._last_numbers[type(request)] = number
+            self._last_numbers[subject] = number

@@ -8,7 +8,11 @@ from collections.abc import Collection
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
-from stagewise.coordinator.capacity import find_settings_shortage, has_larger_footprint
+from stagewise.coordinator.capacity import (
+    find_pin_shortage,
+    find_settings_shortage,
+    has_larger_footprint,
+)
 from stagewise.coordinator.copies import list_missing_copies
 from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.disk_reserve import DiskReserves
@@ -177,6 +181,10 @@ class Leader:
         if shortage := self._find_settings_shortage(requested):
             raise RecordError(shortage)
 
+    def find_pin_shortage(self) -> str | None:
+        """Return what a verifier lacks for one more pinned step."""
+        return find_pin_shortage(self._config, self._ledger.state, self._health.last_capacities)
+
     def get_stage_report(self, stage_index: int) -> StageReport | None:
         placements = self._ledger.state.placements
         if not placements or placements[stage_index].owner not in self._machines:
@@ -282,7 +290,7 @@ class Leader:
             # The contributors of the last commit may have left during the stall.
             if (count := self._health.count_waiting_workers(index, placement.owner)) is not None:
                 count = max(count, self._config.scheduling.min_workers_per_stage)
-                footprint = estimate_footprint(self._config, index, count, len(state.checkpoints))
+                footprint = estimate_footprint(self._config, index, count, len(state.cursors))
                 footprints[index] = min(footprints[index], footprint)
         cluster = self._health.get_view(self._machines)
         excess_stages = DiskReserves(self._config, state, cluster).excess_stages

@@ -22,6 +22,7 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.invitations import RecordInvitations
 from stagewise.protocol.records import (
     OPERATOR_CHECK,
+    CheckpointPin,
     EvictionDecision,
     Evidence,
     Genesis,
@@ -41,6 +42,7 @@ from stagewise.protocol.status import (
     RevokeInvitations,
     RunStatus,
     SetPaused,
+    SetPinned,
     Stall,
     StartRun,
     VerifiersAdded,
@@ -276,6 +278,8 @@ class Coordinator:
             return _change_settings(self._leader, connection, message)
         if isinstance(message, RequestRollback):
             return self._roll_back_run(self._leader, connection, message.step_count)
+        if isinstance(message, SetPinned):
+            return self._set_pin(self._leader, CheckpointPin(message.step_count, message.is_pinned))
         if isinstance(message, AddVerifiers):
             return self._add_verifiers(message.verifiers)
         if isinstance(message, EvictWorker):
@@ -340,6 +344,20 @@ class Coordinator:
             await check_target()
         record = Rollback(step_count, self._host.get_unix_time())
         return await _append_between_attempts(leader, connection, record, check_record=check_target)
+
+    async def _set_pin(self, leader: Leader, record: CheckpointPin) -> Done:
+        """Check the copies after the record, because the retention could delete them meanwhile."""
+        state, step_count = self._ledger.state, record.step_count
+        is_new = record.is_pinned and step_count not in (0, *state.pinned_steps)
+        if is_new and (shortage := leader.find_pin_shortage()):
+            raise RequestError("refused", shortage)
+        await self._append_record(record)
+        if record.is_pinned and step_count in state.get_retained_stages():
+            try:
+                await check_checkpoint_copies(self._peers, state, step_count, False)
+            except RecordError as error:
+                raise RequestError("refused", f"the pin is recorded, but {error}") from error
+        return Done()
 
     async def _append_record(self, record: Record) -> Done:
         with _convert_ledger_errors():

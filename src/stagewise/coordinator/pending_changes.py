@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import (
+    CheckpointPin,
     Epoch,
     Eviction,
     Pause,
@@ -20,6 +21,7 @@ from stagewise.protocol.status import (
     RequestRollback,
     RevokeInvitations,
     SetPaused,
+    SetPinned,
 )
 from stagewise.storage.ledger_state import LedgerState
 
@@ -43,6 +45,10 @@ def _describe_change(change: Record | Message, state: LedgerState) -> str | None
             return f"revision {change.values.get(REVISION_KEY, 0)} of the settings"
         case Pause() | SetPaused():
             return "a pause" if change.is_paused else "the end of a pause"
+        case CheckpointPin() | SetPinned():
+            return (
+                f"the {'pinning' if change.is_pinned else 'unpinning'} of step {change.step_count}"
+            )
         case Eviction():
             worker_ids = ", ".join(str(decision.worker_id) for decision in change.decisions)
             return f"the eviction of worker {worker_ids}"

@@ -15,7 +15,9 @@ RETRY_COUNT = 20
 """Beyond `failover_seconds`. Covers a restart of a verifier, or the move of its stages."""
 
 
-async def check_checkpoint_copies(peers: Peers, state: LedgerState, step_count: int) -> None:
+async def check_checkpoint_copies(
+    peers: Peers, state: LedgerState, step_count: int, includes_detectors: bool = True
+) -> None:
     """Raise `RecordError` unless the owner and the backup of each stage have the step intact."""
     if step_count == 0 and not state.retains_initial_step:
         raise RecordError("step 0 is not stored, and model.checkpoint may have changed since")
@@ -48,7 +50,8 @@ async def check_checkpoint_copies(peers: Peers, state: LedgerState, step_count: 
     stages = state.get_retained_stages().get(step_count, ())
     label = f"step {step_count}"
     await asyncio.gather(*(check_blobs(i, stage.blob_ids, label) for i, stage in enumerate(stages)))
-    await asyncio.gather(*(check_detector(i, key) for i, key in enumerate(state.detectors) if key))
+    detectors = state.detectors if includes_detectors else ()
+    await asyncio.gather(*(check_detector(i, key) for i, key in enumerate(detectors) if key))
 
 
 async def _require_copies(

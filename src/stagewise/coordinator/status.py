@@ -75,6 +75,7 @@ def create_run_status(
         recent_steps=tuple(ledger.recent_steps),
         settings=ledger.settings,
         retained_steps=tuple(ledger.checkpoints),
+        pinned_steps=tuple(sorted(ledger.pinned_steps)),
         retains_initial_step=ledger.retains_initial_step,
         discarded_step_count=ledger.discarded_step_count,
         warnings=() if expects_shortages else tuple(shortages),

@@ -222,6 +222,8 @@ def open_committed_model(
             except StageUnavailableError:
                 if remaining_count == 0:
                     raise
+        if step in state.discarded_checkpoints:
+            logger.warning("Step %d is the pinned one, from before a rollback.", step)
         # The verifiers' metadata takes precedence over the run directory's.
         for directory in (run_directory, RunDirectory(Path(staging))):
             config = resolve_checkpoint(directory, config)

@@ -25,6 +25,7 @@ from stagewise.protocol.status import (
     RevokeInvitations,
     RunStatus,
     SetPaused,
+    SetPinned,
     Stall,
     StartRun,
 )
@@ -82,7 +83,13 @@ def call_leader(
     peers = Peers(host, cluster)
     position = read_reported_position(run_directory)
     is_change = isinstance(
-        request, EvictWorker | RevokeInvitations | ChangeSettings | RequestRollback | AddVerifiers
+        request,
+        EvictWorker
+        | RevokeInvitations
+        | ChangeSettings
+        | RequestRollback
+        | AddVerifiers
+        | SetPinned,
     )
     if request == GetStatus():
         request = GetStatus(position)

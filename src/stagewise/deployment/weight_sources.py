@@ -54,7 +54,12 @@ class StageUnavailableError(DeploymentError):
 
 
 def select_stages(state: LedgerState, step: int | None) -> list[StoredStage]:
-    """Returns the stages after `step` committed steps, or after the last one."""
+    """Returns the stages after `step` committed steps, or after the last one.
+
+    A pinned `step` always names the same weights, even after the run has trained it again.
+    """
+    if step in state.discarded_checkpoints:
+        return state.discarded_checkpoints[step]
     if state.committed_step_count == 0 and (step is None or not any(state.stages)):
         raise DeploymentError("the run has not committed a step yet")
     if step is None or step == state.committed_step_count:

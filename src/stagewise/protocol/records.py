@@ -311,8 +311,15 @@ class Rollback(Record, frozen=True):
     unix_time: float
 
 
+class CheckpointPin(Record, frozen=True):
+    """The operator pinned or unpinned a step. It may be one that the run has yet to reach."""
+
+    step_count: int
+    is_pinned: bool
+
+
 class Restore(Record, frozen=True):
-    """The run continues from a backup of the records so far, without checkpoints and routes."""
+    """The run continues from a backup of the records so far, with only the pinned checkpoints."""
 
     backup_unix_time: float
     copy_id: str = ""
@@ -394,6 +401,7 @@ AnyRecord = (
     | Revocation
     | Restore
     | Rollback
+    | CheckpointPin
     | Rebalance
     | Strikes
 )

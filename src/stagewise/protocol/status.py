@@ -143,6 +143,8 @@ class RunStatus(Message, frozen=True):
     """The shared settings in the ledger."""
     retained_steps: tuple[int, ...] = ()
     """The step counts that have a checkpoint."""
+    pinned_steps: tuple[int, ...] = ()
+    """Also those that the run has not reached, and those from before a rollback."""
     discarded_step_count: int = 0
     """The committed steps that rollbacks have removed."""
     learning_rate: float = 0.0
@@ -218,7 +220,16 @@ class RequestRollback(Message, frozen=True):
     step_count: int
 
 
-ChangeRequest = SetPaused | RevokeInvitations | EvictWorker | ChangeSettings | RequestRollback
+class SetPinned(Message, frozen=True):
+    """Operator to coordinator. The reply follows the `CheckpointPin` and a check of the copies."""
+
+    step_count: int
+    is_pinned: bool
+
+
+ChangeRequest = (
+    SetPaused | SetPinned | RevokeInvitations | EvictWorker | ChangeSettings | RequestRollback
+)
 """The operator sends `GetStatus` first. See `stagewise.coordinator.command_order`."""
 
 

@@ -203,7 +203,10 @@ def count_final_checkpoints(config: RunConfig, ledger: LedgerState) -> int:
 def _count_checkpoints(config: RunConfig, ledger: LedgerState, step_count: int) -> int:
     interval = config.storage.checkpoint_interval_steps
     added_count = max(0, step_count // interval - ledger.committed_step_count // interval)
-    return min(config.storage.checkpoint_count, len(ledger.checkpoints) + added_count)
+    unpinned_count = len(ledger.checkpoints.keys() - ledger.pinned_steps) + added_count
+    pinned = {step for step in ledger.pinned_steps if 0 < step <= step_count}
+    pinned.update(ledger.discarded_checkpoints)
+    return min(config.storage.checkpoint_count, unpinned_count) + len(pinned)
 
 
 def find_memory_shortage(

@@ -145,7 +145,11 @@ class LedgerContents(msgspec.Struct):
     """The configuration and the tokenizer of `model.checkpoint`, on the holders of stage 0."""
     checkpoints: dict[int, list[StoredStage]] = {}
     cursors: dict[int, Cursor] = {}
-    """For each version in `checkpoints`."""
+    """For each version in `checkpoints` and in `discarded_checkpoints`."""
+    pinned_steps: set[int] = set()
+    """Once the run has reached one, its checkpoint is kept beside those of the retention."""
+    discarded_checkpoints: dict[int, list[StoredStage]] = {}
+    """The pinned steps that a rollback has removed. `checkpoints` never has the same version."""
     discarded_step_count: int = 0
     """The committed steps that rollbacks have removed."""
     stale_detectors: list[BlobId | None] = []
@@ -183,7 +187,16 @@ class LedgerContents(msgspec.Struct):
 
     def get_retained_stages(self) -> dict[int, list[StoredStage]]:
         """Return the stored step 0 and the checkpoints, by step count."""
-        return ({0: self.initial_stages} if self.initial_stages else {}) | self.checkpoints
+        initial = {0: self.initial_stages} if self.initial_stages else {}
+        return initial | self.checkpoints | self.discarded_checkpoints
+
+    def get_pinned_blobs(self) -> dict[int, list[BlobId]]:
+        """Return the blobs of each pinned step that the run has reached, by step count."""
+        return {
+            step: [blob_id for stage in stages for blob_id in stage.blob_ids]
+            for step, stages in sorted(self.get_retained_stages().items())
+            if step in self.pinned_steps
+        }
 
     def resolve_config(self, file_config: RunConfig) -> RunConfig:
         """Return the configuration of a node's run file, with the ledger's shared settings."""

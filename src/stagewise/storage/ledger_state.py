@@ -4,7 +4,7 @@ Its size depends on the number of workers and the retention settings, never on t
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from itertools import chain, filterfalse
 
 import msgspec
@@ -15,6 +15,7 @@ from stagewise.protocol.data_records import DataPeriod, DataVersion
 from stagewise.protocol.records import (
     Assignment,
     BlobId,
+    CheckpointPin,
     Commit,
     Enrolment,
     Epoch,
@@ -136,10 +137,14 @@ class LedgerState(LedgerContents):
                 self.used_invitation_ids.update(record.invitation_ids)
             case Rollback():
                 self._apply_rollback(record.step_count)
+            case CheckpointPin():
+                self._apply_pin(record.step_count, record.is_pinned)
             case Restore():
                 self.trusted_invitations = {}  # The backup lacks later revocations and strikes.
-                self.is_restored, self.checkpoints, self.routes = True, {}, {}
-                self.initial_stages = [] if self.committed_step_count else self.initial_stages
+                self.is_restored, self.routes = True, {}
+                self._keep_checkpoints(self.pinned_steps)
+                if self.committed_step_count and 0 not in self.pinned_steps:
+                    self.initial_stages = []
                 self.needs_unused_epoch, self.copy_id = True, record.copy_id
                 self.backup_unix_time = record.backup_unix_time
                 self.history_id = max(self.history_id, record.last_history_id)
@@ -158,7 +163,8 @@ class LedgerState(LedgerContents):
         """Exclude the bans that `restore` carries over, and the settings of an earlier run file."""
         if isinstance(record, Settings):
             return record.values.get(REVISION_KEY, 0) >= self.restore_revision
-        return isinstance(record, Rollback | Eviction | Revocation) and not self.needs_unused_epoch
+        is_change = isinstance(record, Rollback | Eviction | Revocation | CheckpointPin)
+        return is_change and not self.needs_unused_epoch
 
     def _apply_genesis(self, record: Genesis) -> None:
         self.run_id, self.model = record.run_id, record.model
@@ -286,17 +292,8 @@ class LedgerState(LedgerContents):
             )
         )
         del self.recent_steps[:-RECENT_STEP_COUNT]
-        if version % self.storage.checkpoint_interval_steps == 0:
-            self.checkpoints[version] = stages
-            self.cursors[version] = Cursor(
-                self.next_sample_id,
-                dict(self.retry_counts),
-                dict(self.committed_step_counts),
-                dict(self.accepted_microbatch_counts),
-                dict(self.audited_microbatch_counts),
-                dict(self.stage_audit_counts),
-                self.recent_steps[-CURSOR_STEP_COUNT:],
-            )
+        if version % self.storage.checkpoint_interval_steps == 0 or version in self.pinned_steps:
+            self._add_checkpoint(version)
         self.routes[step] = record.routes
         if not self.settings:  # The release that recorded no settings deleted the oldest.
             _remove_oldest_items(self.checkpoints, self.storage.checkpoint_count)
@@ -316,7 +313,10 @@ class LedgerState(LedgerContents):
         self.accepted_microbatch_counts = dict(cursor.accepted_microbatch_counts)
         self.audited_microbatch_counts = dict(cursor.audited_microbatch_counts)
         self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts
-        self._keep_checkpoints([item for item in self.checkpoints if item <= version])
+        for item, stages in self.checkpoints.items():
+            if item > version and item in self.pinned_steps:
+                self.discarded_checkpoints[item] = stages
+        self._keep_checkpoints(range(version + 1))
         self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}
         surviving_steps = [item for item in self.recent_steps if item.step < version]
         self.recent_steps = max(surviving_steps, list(cursor.recent_steps), key=len)
@@ -333,14 +333,41 @@ class LedgerState(LedgerContents):
         self.committed_step_count = version
 
     def _apply_retention(self) -> None:
-        self._keep_checkpoints(
-            select_retained_versions(self.checkpoints, self.storage.checkpoint_count)
-        )
+        unpinned = filterfalse(self.pinned_steps.__contains__, self.checkpoints)
+        retained = select_retained_versions(unpinned, self.storage.checkpoint_count)
+        self._keep_checkpoints(self.pinned_steps.union(retained))
         _remove_oldest_items(self.routes, self.storage.route_step_count)
 
-    def _keep_checkpoints(self, versions: list[int]) -> None:
-        self.checkpoints = {version: self.checkpoints[version] for version in versions}
-        self.cursors = {version: self.cursors[version] for version in versions}
+    def _keep_checkpoints(self, versions: Container[int]) -> None:
+        self.checkpoints = {key: item for key, item in self.checkpoints.items() if key in versions}
+        kept = *self.checkpoints, *self.discarded_checkpoints
+        self.cursors = {version: self.cursors[version] for version in kept}
+
+    def _add_checkpoint(self, version: int) -> None:
+        """Retain the current stages, unless a pinned step already has their `version`."""
+        if version not in self.discarded_checkpoints:
+            self.checkpoints[version] = [stage for stage in self.stages if stage]
+            self.cursors[version] = Cursor(
+                self.next_sample_id,
+                dict(self.retry_counts),
+                dict(self.committed_step_counts),
+                dict(self.accepted_microbatch_counts),
+                dict(self.audited_microbatch_counts),
+                dict(self.stage_audit_counts),
+                self.recent_steps[-CURSOR_STEP_COUNT:],
+            )
+
+    def _apply_pin(self, version: int, is_pinned: bool) -> None:
+        if is_pinned:
+            self.pinned_steps.add(version)
+            if version == self.committed_step_count and version not in (0, *self.checkpoints):
+                self._add_checkpoint(version)
+        else:
+            self.pinned_steps.discard(version)
+            self.discarded_checkpoints.pop(version, None)
+            if version % self.storage.checkpoint_interval_steps:  # Only the pin has retained it.
+                self.checkpoints.pop(version, None)
+            self._apply_retention()
 
     def _consume_samples(self, record: Commit) -> None:
         planned = set(self.list_planned_samples(record))

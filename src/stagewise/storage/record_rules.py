@@ -10,6 +10,7 @@ from stagewise.protocol.records import (
     Assignment,
     AttemptId,
     BlobId,
+    CheckpointPin,
     Commit,
     Enrolment,
     Epoch,
@@ -57,6 +58,8 @@ def validate_record(state: LedgerContents, record: Record) -> None:
                 _validate_new_blob(state, blob_id)
         case Rollback():
             _validate_rollback(state, record)
+        case CheckpointPin():
+            _validate_pin(state, record)
         case Settings():
             validate_settings(state.model, state.settings, record.values)
         case Enrolment():
@@ -165,6 +168,26 @@ def _validate_rollback(state: LedgerContents, record: Rollback) -> None:
         raise RecordError(
             f"step {record.step_count} is not among the retained earlier steps, {earlier}"
         )
+
+
+def _validate_pin(state: LedgerContents, record: CheckpointPin) -> None:
+    step, count = record.step_count, state.committed_step_count
+    if not record.is_pinned:
+        if step not in state.pinned_steps:
+            raise RecordError(
+                f"step {step} is not among the pinned ones, {sorted(state.pinned_steps)}"
+            )
+    elif step in state.discarded_checkpoints:
+        raise RecordError(
+            f"the step {step} from before a rollback is pinned. Unpin it first, or pin another step"
+        )
+    elif step not in (retained := state.get_retained_stages()):
+        last_step = max(count, state.settings.get("training.step_count", step))
+        if not max(1, count) <= step <= last_step:
+            raise RecordError(
+                f"step {step} is neither among the retained ones, {sorted(retained)}, nor between "
+                f"{max(1, count)} and the run's last, {last_step}"
+            )
 
 
 def _validate_refusal(state: LedgerContents, record: Refusal) -> None:
