@@ -15,7 +15,7 @@ demo: .venv/.installed
 		--attack noise,target=weight_gradient,start_step=20
 	$(BIN)/stagewise audit runs/demo
 
-# If etcd or Chromium cannot be installed, the other tests run, and the summary names what is missing.
+# If a program cannot be installed, the other tests run, and the summary names what is missing.
 test: .venv/.installed-dev
 	-tests/install-programs
 	OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 14 --dist loadgroup

@@ -1,10 +1,11 @@
 import pytest
 
-from tests.programs import CHROMIUM, ETCD
+from tests.programs import CHROMIUM, ETCD, SEAWEEDFS
 
 
 def pytest_terminal_summary(terminalreporter):
-    missing_names = [name for name, path in (("etcd", ETCD), ("chromium", CHROMIUM)) if not path]
+    paths = {"etcd": ETCD, "chromium": CHROMIUM, "weed": SEAWEEDFS}
+    missing_names = [name for name, path in paths.items() if not path]
     if missing_names and "skipped" in terminalreporter.stats:
         terminalreporter.section("INCOMPLETE TEST RUN", red=True, bold=True)
         terminalreporter.line(

@@ -3,4 +3,5 @@
 import shutil
 
 ETCD = shutil.which("etcd")
+SEAWEEDFS = shutil.which("weed")
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")

@@ -18,8 +18,8 @@ from stagewise.deployment.control import call_leader, get_run_status
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exclusions import store_eviction
 from stagewise.deployment.expiry import Expiry
+from stagewise.deployment.object_store import parse_location
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.files import check_local_path
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import EvictWorker, RunStatus, WorkerStatus
@@ -134,11 +134,8 @@ class Run:
         """Like `stagewise export`. Return the number of steps that the model has been trained."""
         from stagewise.deployment.export import export_step
 
-        return export_step(
-            self._directory,
-            Path(check_local_path(os.fspath(output))),
-            step,
-            dtype,
-            tokenizer,
-            allows_outdated,
-        )
+        try:
+            location = parse_location(os.fspath(output))
+        except ValueError as error:
+            raise RunError(f"output is invalid: {error}") from error
+        return export_step(self._directory, location, step, dtype, tokenizer, allows_outdated)

@@ -32,10 +32,11 @@ def test_local_path_is_accepted(text):
 @pytest.mark.parametrize(
     "arguments",
     [
-        ("backup", "--output", URL),
-        ("export", "--output", URL),
+        ("backup", "--output", "memory://run"),
+        ("backup", "--output", "s3:/bucket/run"),
+        ("export", "--output", "user@host:/run"),
         ("restore", ".", URL),
-        ("restore", URL, "run"),
+        ("restore", "cache::s3://bucket/run", "run"),
         ("init", URL),
         ("local", "--run-dir", URL, "--steps", "0"),
         ("worker", "invitation", "--state-dir", URL),

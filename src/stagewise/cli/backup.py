@@ -1,11 +1,10 @@
 """`stagewise backup`."""
 
-from pathlib import Path
-
 import click
 
-from stagewise.cli.options import OUTPUT_DIRECTORY, outdated_option, pass_run_directory
+from stagewise.cli.options import PathOrUrl, outdated_option, pass_run_directory
 from stagewise.deployment.backup import create_backup
+from stagewise.deployment.object_store import Location
 from stagewise.deployment.run_directory import RunDirectory
 
 
@@ -16,8 +15,8 @@ from stagewise.deployment.run_directory import RunDirectory
     "--output",
     "output_directory",
     required=True,
-    type=OUTPUT_DIRECTORY,
-    help="The backup directory to create.",
+    type=PathOrUrl(exists=False),
+    help="The backup directory to create, or a URL such as s3://bucket/path.",
 )
 @click.option(
     "--include-secret",
@@ -28,11 +27,11 @@ from stagewise.deployment.run_directory import RunDirectory
 @outdated_option
 def command(
     run_directory: RunDirectory,
-    output_directory: Path,
+    output_directory: Location,
     allows_outdated: bool,
     includes_secret: bool,
 ) -> None:
-    """Copy the last committed step, with all that `stagewise restore` needs to continue from it.
+    """Copy the last committed step and the pinned ones, with all that `stagewise restore` needs.
 
     The run may be stopped or running.
     """

@@ -1,10 +1,9 @@
 """`stagewise export`: writes a committed step as a Hugging Face model."""
 
-from pathlib import Path
-
 import click
 
-from stagewise.cli.options import OUTPUT_DIRECTORY, outdated_option, pass_run_directory, step_option
+from stagewise.cli.options import PathOrUrl, outdated_option, pass_run_directory, step_option
+from stagewise.deployment.object_store import Location
 from stagewise.deployment.run_directory import RunDirectory
 
 
@@ -15,8 +14,8 @@ from stagewise.deployment.run_directory import RunDirectory
     "--output",
     "output_directory",
     required=True,
-    type=OUTPUT_DIRECTORY,
-    help="The model directory to create.",
+    type=PathOrUrl(exists=False),
+    help="The model directory to create, or a URL such as s3://bucket/path.",
 )
 @step_option
 @outdated_option
@@ -35,7 +34,7 @@ from stagewise.deployment.run_directory import RunDirectory
 )
 def command(
     run_directory: RunDirectory,
-    output_directory: Path,
+    output_directory: Location,
     step: int | None,
     allows_outdated: bool,
     dtype_name: str,

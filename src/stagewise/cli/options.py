@@ -7,6 +7,7 @@ from typing import Any
 
 import click
 
+from stagewise.deployment.object_store import parse_location
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import PRESET_DIRECTORY
 from stagewise.files import check_local_path
@@ -22,6 +23,21 @@ class LocalPath(click.Path):
         except ValueError as error:
             self.fail(str(error), param, ctx)
         return super().convert(value, param, ctx)
+
+
+class PathOrUrl(LocalPath):
+    """A local directory, or one in an object store."""
+
+    def __init__(self, exists: bool) -> None:
+        super().__init__(exists=exists, file_okay=False, path_type=Path)
+        self.name = "directory_or_url"
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        try:
+            location = parse_location(value) if isinstance(value, str) else value
+        except ValueError as error:
+            self.fail(str(error), param, ctx)
+        return super().convert(location, param, ctx) if isinstance(location, Path) else location
 
 
 EXISTING_DIRECTORY = LocalPath(exists=True, file_okay=False, path_type=Path)

@@ -4,8 +4,9 @@ from pathlib import Path
 
 import click
 
-from stagewise.cli.options import EXISTING_DIRECTORY, OUTPUT_DIRECTORY
+from stagewise.cli.options import EXISTING_DIRECTORY, OUTPUT_DIRECTORY, PathOrUrl
 from stagewise.deployment.backup import restore_backup
+from stagewise.deployment.object_store import Location
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.protocol.eviction_text import format_time
 
@@ -17,11 +18,12 @@ The backup has the first {manifest.record_count:,} records, up to {time}:
 evicted newcomers: {result.revocation_count:,}.
 - Any other workers that were evicted later are admitted again. Repeat `stagewise evict`.
 - Other invitations that were used or revoked later admit a worker again. Repeat `stagewise revoke`.
+- Later pins are lost. Repeat `stagewise checkpoint pin` for steps that are still to come.
 - Later settings apply only if a coordinator's run file has them."""
 
 
 @click.command("restore")
-@click.argument("backup_directory", metavar="BACKUP", type=EXISTING_DIRECTORY)
+@click.argument("backup_directory", metavar="BACKUP", type=PathOrUrl(exists=True))
 @click.argument("directory", metavar="DIR", type=OUTPUT_DIRECTORY)
 @click.option(
     "--paused",
@@ -37,10 +39,11 @@ evicted newcomers: {result.revocation_count:,}.
     help="A further directory with ledgers or event logs that are newer than the backup.",
 )
 def command(
-    backup_directory: Path, directory: Path, is_paused: bool, survivors: tuple[Path, ...]
+    backup_directory: Location, directory: Path, is_paused: bool, survivors: tuple[Path, ...]
 ) -> None:
     """Continue a run from a backup, after the loss of its nodes' disks.
 
+    BACKUP is a directory, or a URL such as s3://bucket/path.
     DIR is the bundle of one verifier, or a new directory for `stagewise local`. Later evictions
     and revocations are taken from etcd, from DIR, from later backups beside BACKUP, and from the
     directory that made the backup.

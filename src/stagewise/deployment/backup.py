@@ -5,7 +5,7 @@ run.toml               the run file
 credentials/operator/  only on request: the run's secret
 detector-secrets.json  otherwise: the keys of the baselines' projections
 ledger.sqlite          every record up to the step: data cursor, enrolments and evictions
-blobs/                 the weights, optimizer state and detector state of every stage
+blobs/                 the weights, optimizer state and detector state, and the pinned steps
 invitations/           the IDs of the invitations
 exclusions/            the bans of the whole ledger, if the step is not its last
 checkpoint-metadata/   the configuration and the tokenizer of `model.checkpoint`
@@ -30,6 +30,7 @@ import msgspec
 
 from stagewise.config import ClusterConfig
 from stagewise.deployment.backup_credentials import create_copy_authority, store_backup_keys
+from stagewise.deployment.backup_files import list_neighbours, open_backup_files
 from stagewise.deployment.blob_lease import suspend_collection
 from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.checkpoint_metadata import METADATA_DIRECTORY_NAME
@@ -40,6 +41,7 @@ from stagewise.deployment.exclusions import (
     store_exclusions,
 )
 from stagewise.deployment.lineage import TRAINED_DATA_FILE_NAME
+from stagewise.deployment.object_store import Location
 from stagewise.deployment.provisioning import update_run_files, write_node_credentials
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, LedgerView, open_ledger
 from stagewise.deployment.rendering import update_run_file
@@ -50,18 +52,26 @@ from stagewise.deployment.run_directory import (
     RunDirectory,
 )
 from stagewise.deployment.run_update import replace_history
+from stagewise.deployment.staging import Staging, stage_output
 from stagewise.deployment.surviving_step import LedgerPrefix, create_prefix, find_surviving_prefix
 from stagewise.deployment.survivors import SurvivingExclusions
 from stagewise.files import (
     create_directory,
     has_contents,
     replace_file,
-    stage_directory,
     sync_directory,
     write_json,
 )
 from stagewise.model.metadata import decode_checkpoint_metadata, write_checkpoint_metadata
-from stagewise.protocol.records import BlobId, Eviction, Pause, Record, Restore, Revocation
+from stagewise.protocol.records import (
+    BlobId,
+    CheckpointPin,
+    Eviction,
+    Pause,
+    Record,
+    Restore,
+    Revocation,
+)
 from stagewise.protocol.settings import get_shared_settings
 from stagewise.storage.blob_id import BLOB_DIRECTORY, get_blob_path
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
@@ -80,7 +90,7 @@ COPY_ATTEMPT_COUNT = 5
 COPY_RETRY_SECONDS = 2.0
 LOST_BLOB_ADVICE = (
     "Start every verifier with its latest disk, or pass --allow-outdated to copy the last step "
-    "that survives."
+    "that survives, with the pinned steps that survive."
 )
 
 logger = logging.getLogger(__name__)
@@ -98,6 +108,8 @@ class Manifest(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
     source_directory: str | None = None
     """The run directory of `stagewise backup`, which may know of later evictions."""
+    omitted_steps: tuple[int, ...] = ()
+    """The pinned steps whose blobs were unavailable."""
 
 
 class RestoreResult(NamedTuple):
@@ -112,16 +124,16 @@ class RestoreResult(NamedTuple):
 
 def create_backup(
     run_directory: RunDirectory,
-    output_directory: Path,
+    output_directory: Location,
     allows_outdated: bool = False,
     includes_secret: bool = False,
 ) -> Manifest:
     """Copy the last committed step. The manifest appears only once the backup is complete."""
-    if not _is_empty(output_directory):
+    if isinstance(output_directory, Path) and not _is_empty(output_directory):
         raise DeploymentError(f"{output_directory} is not empty. Use a new directory.")
     if includes_secret:
         run_directory.load_authority()  # Fail before the long copy.
-    with stage_directory(output_directory, MANIFEST_FILE_NAME, is_private=True) as staging:
+    with stage_output(output_directory, MANIFEST_FILE_NAME, run_directory.path) as staging:
         lease_id = None
         for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
             try:
@@ -137,33 +149,47 @@ def create_backup(
             lease_id = _suspend_verifier_collection(run_directory)
         _copy_run_files(
             run_directory,
-            RunDirectory(staging),
+            RunDirectory(staging.path),
             _read_portable_run_file(run_directory).encode(),
         )
-        _update_run_file(RunDirectory(staging))
-        store_backup_keys(run_directory, RunDirectory(staging), includes_secret)
-        write_json(staging / MANIFEST_FILE_NAME, manifest)
+        _update_run_file(RunDirectory(staging.path))
+        store_backup_keys(run_directory, RunDirectory(staging.path), includes_secret)
+        write_json(staging.path / MANIFEST_FILE_NAME, manifest)
     return manifest
 
 
 def restore_backup(
-    backup: Path, run_directory: RunDirectory, is_paused: bool, survivors: Sequence[Path] = ()
+    source: Location, run_directory: RunDirectory, is_paused: bool, survivors: Sequence[Path] = ()
 ) -> RestoreResult:
     """Fill the verifiers of `run_directory`, from which the other nodes copy what they need.
 
     `survivors` are further directories that may have later evictions and revocations.
     """
-    manifest, state = _read_backup(backup)
+    with open_backup_files(source) as backup:
+        return _restore_files(source, backup, run_directory, is_paused, survivors)
+
+
+def _restore_files(
+    source: Location,
+    backup: Path,
+    run_directory: RunDirectory,
+    is_paused: bool,
+    survivors: Sequence[Path],
+) -> RestoreResult:
+    """`backup` has the files of `source`, except perhaps the blobs."""
+    manifest, state = _read_backup(source, backup)
     if _is_empty(run_directory.path):
         _create_copy(RunDirectory(backup), run_directory.path.resolve())
     verifier_names = _check_destination(run_directory, manifest)
-    exclusions = _collect_exclusions(backup, manifest, state, run_directory, survivors)
-    for name, blob_ids in _assign_blobs(state, verifier_names).items():
+    exclusions = _collect_exclusions(source, backup, manifest, state, run_directory, survivors)
+    sources = [source]
+    for name, blob_ids in _assign_blobs(state, verifier_names, manifest.omitted_steps).items():
         try:
             directory = run_directory.get_node_directory(name)
-            asyncio.run(transfer_blobs(run_directory, blob_ids, [backup], directory))
+            asyncio.run(transfer_blobs(run_directory, blob_ids, sources, directory))
+            sources.insert(0, directory)
         except BlobUnavailableError as error:
-            raise DeploymentError(f"{backup} has a damaged or missing blob, and {error}") from error
+            raise DeploymentError(f"{source} has a damaged or missing blob, and {error}") from error
     # Monitoring outputs would skip the new records, whose indices they have already seen.
     for name in run_directory.list_credential_names():
         if (directory := run_directory.get_monitoring_directory(name)).exists():
@@ -178,6 +204,7 @@ def restore_backup(
     restore = Restore(manifest.unix_time, run_directory.read_copy_id())
     records = [
         restore,
+        *(CheckpointPin(step, is_pinned=False) for step in manifest.omitted_steps),
         *([Pause(True)] if is_paused else []),
         *(Eviction((decision,)) for decision in decisions),
         *map(Revocation, split_invitation_ids(unused_ids)),
@@ -246,6 +273,7 @@ def _draw_other_addresses(addresses: Collection[str]) -> tuple[str, ...]:
 
 
 def _collect_exclusions(
+    source: Location,
     backup: Path,
     manifest: Manifest,
     state: LedgerState,
@@ -258,11 +286,17 @@ def _collect_exclusions(
     exclusions.read_directory(run_directory.path)
     if manifest.source_directory is not None:
         exclusions.read_directory(Path(manifest.source_directory))
-    for path in backup.resolve().parent.glob(f"*/{MANIFEST_FILE_NAME}"):
+
+    def is_later_backup(path: Path) -> bool:
         with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
             other = msgspec.json.decode(path.read_bytes(), type=Manifest)
-            if other.run_id == manifest.run_id and other.unix_time > manifest.unix_time:
-                exclusions.read_directory(path.parent)
+            return other.run_id == manifest.run_id and other.unix_time > manifest.unix_time
+        return False
+
+    with exclusions.report_error(f"a backup beside {source}"):
+        for neighbour in list_neighbours(source, is_later_backup):
+            with exclusions.report_error(neighbour), open_backup_files(neighbour) as directory:
+                exclusions.read_directory(directory)
     for directory in survivors:
         exclusions.read_directory(directory, accepts_copies=True)
     return exclusions
@@ -282,27 +316,27 @@ def _suspend_verifier_collection(run_directory: RunDirectory) -> str:
 
 
 def _copy_last_step(
-    run_directory: RunDirectory, staging: Path, allows_outdated: bool, lease_id: str | None
+    run_directory: RunDirectory, staging: Staging, allows_outdated: bool, lease_id: str | None
 ) -> Manifest:
     unix_time = time.time()
     with open_ledger(run_directory) as ledger:
         state = ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
-    return _copy_prefix(run_directory, ledger, create_prefix(state, unix_time), staging, lease_id)
+    prefix = create_prefix(state, unix_time)
+    return _copy_prefix(run_directory, ledger, prefix, staging, allows_outdated, lease_id)
 
 
 def _copy_surviving_step(
-    run_directory: RunDirectory, staging: Path, cause: BlobUnavailableError
+    run_directory: RunDirectory, staging: Staging, cause: BlobUnavailableError
 ) -> Manifest:
     with open_ledger(run_directory) as ledger:
-        store_exclusions(RunDirectory(staging), ledger.state)
+        store_exclusions(RunDirectory(staging.path), ledger.state)
     damaged_ids: set[BlobId] = set()
     while prefix := find_surviving_prefix(run_directory, damaged_ids):
         try:
-            manifest = _copy_prefix(run_directory, ledger, prefix, staging, None)
+            manifest = _copy_prefix(run_directory, ledger, prefix, staging, True, None)
         except BlobUnavailableError:  # The transfer ends at the first blob without an intact copy.
-            damaged_ids.add(
-                next(key for key in prefix.blob_ids if not (staging / get_blob_path(key)).exists())
-            )
+            names = staging.list_files()
+            damaged_ids.add(next(key for key in prefix.blob_ids if get_blob_path(key) not in names))
         else:
             if prefix.length < ledger.state.length:
                 logger.warning(
@@ -319,19 +353,46 @@ def _copy_prefix(
     run_directory: RunDirectory,
     ledger: LedgerView,
     prefix: LedgerPrefix,
-    staging: Path,
+    staging: Staging,
+    allows_outdated: bool,
     lease_id: str | None,
 ) -> Manifest:
-    sources, blob_ids = run_directory.list_node_directories("verifier"), prefix.blob_ids
+    sources = run_directory.list_node_directories("verifier")
     verifiers = (ledger.running_names, ledger.state.verifiers)
-    asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, *verifiers, lease_id))
-    expected_paths = {staging / get_blob_path(blob_id) for blob_id in blob_ids}
-    for path in set(staging.glob(f"{BLOB_DIRECTORY}/*")) - expected_paths:  # Of a failed attempt.
-        path.unlink()
-    _copy_ledger(run_directory, prefix, staging)
-    position = prefix.committed_step_count, prefix.length, prefix.head_hash, prefix.unix_time
-    source = str(run_directory.path.resolve())
-    return Manifest(ledger.state.run_id, *position, source_directory=source)
+    expected_paths: set[str] = set()
+
+    def release_blob(blob_id: BlobId) -> None:
+        if blob_id != ledger.state.checkpoint_metadata:  # `_update_run_file` reads it.
+            staging.release_file(get_blob_path(blob_id))
+
+    def copy_blobs(blob_ids: list[BlobId], lease_id: str | None) -> None:
+        keys = (key for key in blob_ids if get_blob_path(key) not in staging.released_sizes)
+        arguments = list(dict.fromkeys(keys)), sources, staging.path, *verifiers
+        asyncio.run(transfer_blobs(run_directory, *arguments, lease_id, release_blob))
+        expected_paths.update(map(get_blob_path, blob_ids))
+
+    copy_blobs(prefix.blob_ids, lease_id)
+    omitted_steps = []
+    for step, blob_ids in prefix.pinned_blobs.items():
+        try:
+            copy_blobs(blob_ids, None)
+        except BlobUnavailableError as error:
+            if not allows_outdated:
+                raise BlobUnavailableError(
+                    f"the pinned step {step} is incomplete: {error}"
+                ) from error
+            logger.warning("Warning: the backup omits the pinned step %d, because %s.", step, error)
+            omitted_steps.append(step)
+    for name in staging.list_files() - expected_paths:
+        if name.startswith(f"{BLOB_DIRECTORY}/"):  # Of a failed attempt, or of an omitted step.
+            staging.delete_file(name)
+    _copy_ledger(run_directory, prefix, staging.path)
+    return Manifest(
+        ledger.state.run_id,
+        *(prefix.committed_step_count, prefix.length, prefix.head_hash, prefix.unix_time),
+        source_directory=str(run_directory.path.resolve()),
+        omitted_steps=tuple(omitted_steps),
+    )
 
 
 def _copy_ledger(run_directory: RunDirectory, prefix: LedgerPrefix, staging: Path) -> None:
@@ -390,14 +451,14 @@ def _update_run_file(backup: RunDirectory) -> None:
     update_run_files(backup, msgspec.structs.replace(config, cluster=cluster))
 
 
-def _read_backup(backup: Path) -> tuple[Manifest, LedgerState]:
+def _read_backup(source: Location, backup: Path) -> tuple[Manifest, LedgerState]:
     try:
         manifest = msgspec.json.decode((backup / MANIFEST_FILE_NAME).read_bytes(), type=Manifest)
         state = read_state(backup)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError, LogDamagedError) as error:
-        raise DeploymentError(f"{backup} is not an intact `stagewise backup`: {error}") from error
+        raise DeploymentError(f"{source} is not an intact `stagewise backup`: {error}") from error
     if state.head_hash != manifest.head_hash:
-        raise DeploymentError(f"the ledger in {backup} does not match {MANIFEST_FILE_NAME}")
+        raise DeploymentError(f"the ledger in {source} does not match {MANIFEST_FILE_NAME}")
     return manifest, state
 
 
@@ -428,13 +489,18 @@ def _check_destination(run_directory: RunDirectory, manifest: Manifest) -> list[
     return names
 
 
-def _assign_blobs(state: LedgerState, verifier_names: list[str]) -> dict[str, list[BlobId]]:
+def _assign_blobs(
+    state: LedgerState, verifier_names: list[str], omitted_steps: Collection[int]
+) -> dict[str, list[BlobId]]:
     """Give each stage to its holders among `verifier_names`, or else to the first of these."""
     assigned: dict[str, list[BlobId]] = {name: [] for name in verifier_names}
     for stage_index, holders in enumerate(state.holders):
         for name in assigned.keys() & holders or verifier_names[:1]:
             assigned[name] += state.get_current_blobs(stage_index)
-    return assigned
+            for step, stages in state.get_retained_stages().items():
+                if step in state.pinned_steps and step not in omitted_steps:
+                    assigned[name] += stages[stage_index].blob_ids
+    return {name: list(dict.fromkeys(blob_ids)) for name, blob_ids in assigned.items()}
 
 
 def _extend_ledger(backup: Path, state: LedgerState, records: Sequence[Record]) -> Iterable[Entry]:

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import shutil
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from stagewise.deployment.blob_lease import lease_blobs
+from stagewise.deployment.object_store import Location
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.files import create_directory, sync_descriptor, sync_directory
 from stagewise.protocol.records import BlobId
@@ -20,15 +21,17 @@ from stagewise.transport.system import create_host
 async def transfer_blobs(
     run_directory: RunDirectory,
     blob_ids: Sequence[BlobId],
-    source_directories: Sequence[Path],
+    source_directories: Sequence[Location],
     output_directory: Path,
     running_names: Sequence[str] = (),
     verifier_addresses: Sequence[str] = (),
     replaced_lease_id: str | None = None,
+    on_blob: Callable[[BlobId], None] = lambda _: None,
 ) -> None:
     """Make `blob_ids` durable and intact in `output_directory`, or raise `BlobUnavailableError`.
 
     The verifiers in `running_names` keep them meanwhile, however many steps the transfer takes.
+    `on_blob` gets each finished one, and may block.
     """
     config = run_directory.read_config()
     host = create_host(output_directory, run_directory.load_any_credentials())
@@ -41,7 +44,7 @@ async def transfer_blobs(
         path = get_blob_path(blob_id)
         for directory in source_directories:
             with contextlib.suppress(FileNotFoundError, BlobUnavailableError):
-                await asyncio.to_thread(_copy_durably, directory / path, output_directory / path)
+                await asyncio.to_thread(_copy_durably, directory, path, output_directory / path)
                 return await store.replicate_blobs({}, [blob_id], None)
         return await store.replicate_blobs({}, [blob_id], None)
 
@@ -49,13 +52,17 @@ async def transfer_blobs(
         async with lease_blobs(peers, running_names, blob_ids, replaced_lease_id):
             for blob_id in blob_ids:
                 await transfer_blob(blob_id)
+                await asyncio.to_thread(on_blob, blob_id)
     finally:
         peers.close()
 
 
-def _copy_durably(source: Path, destination: Path) -> None:
+def _copy_durably(directory: Location, name: str, destination: Path) -> None:
     create_directory(destination.parent)
-    shutil.copyfile(source, destination)
+    if isinstance(directory, Path):
+        shutil.copyfile(directory / name, destination)
+    elif not directory.download_file(name, destination):
+        raise FileNotFoundError(f"{directory}/{name}")
     with destination.open("rb+") as file:
         sync_descriptor(file.fileno())
     sync_directory(destination.parent)

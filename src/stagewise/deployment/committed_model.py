@@ -10,8 +10,6 @@ import functools
 import json
 import logging
 import math
-import os
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -38,6 +36,7 @@ from stagewise.deployment.export_tokenizer import add_end_tokens, create_tokeniz
 from stagewise.deployment.lineage import read_lineage
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.staging import create_scratch_directory
 from stagewise.deployment.weight_sources import (
     StagedWeights,
     StageUnavailableError,
@@ -209,9 +208,8 @@ def open_committed_model(
 ) -> Iterator[CommittedModel]:
     """Opens the last committed step or a retained checkpoint, of a stopped or a running run."""
     config = run_directory.read_config()
-    # Hard links need the file system of the nodes, and /tmp may be too small for a download.
-    parent = run_directory.path if os.access(run_directory.path, os.W_OK) else None
-    with tempfile.TemporaryDirectory(prefix=".staging-", dir=parent) as staging:
+    # Hard links need the file system of the nodes.
+    with create_scratch_directory(run_directory.path) as staging:
         # A fast run can delete a step's files between the reading of the ledger and their staging.
         for remaining_count in reversed(range(STAGING_ATTEMPT_COUNT)):
             try:

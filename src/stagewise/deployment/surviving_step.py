@@ -29,12 +29,19 @@ class LedgerPrefix(NamedTuple):
     unix_time: float
     """The prefix has every record that was reported before this time."""
     blob_ids: list[BlobId]
+    pinned_blobs: dict[int, list[BlobId]]
+    """By step count. The run can continue without them."""
 
 
 def create_prefix(state: LedgerState, unix_time: float) -> LedgerPrefix:
     blob_ids = [key for index in range(len(state.stages)) for key in state.get_current_blobs(index)]
     return LedgerPrefix(
-        state.committed_step_count, state.length, state.head_hash, unix_time, blob_ids
+        state.committed_step_count,
+        state.length,
+        state.head_hash,
+        unix_time,
+        blob_ids,
+        state.get_pinned_blobs(),
     )
 
 

@@ -67,13 +67,13 @@ class SurvivingExclusions:
         ledger_names = LEDGER_FILE_NAME, DAMAGED_FILE_NAME
         found = [self._read_ledger(path) for path in files if path.name in ledger_names]
         for path in (path for path in files if path.match("exclusions/*.json")):
-            with self._report_error(path):
+            with self.report_error(path):
                 found.append(read_exclusions(path))
         for path in (path for path in files if path.name == POSITION_FILE_NAME):
             if position := read_position_file(path, self._state.run_id):
                 self.last_history_id = max(self.last_history_id, position.history_id)
         for log_directory in {path.parent for path in files if path.match("events.jsonl*")}:
-            with self._report_error(log_directory):
+            with self.report_error(log_directory):
                 found.append(self._read_event_logs(log_directory))
         for item in (item for item in found if item.run_id == self._state.run_id):
             if accepts_copies or item.copy_id in self._copy_ids:
@@ -91,7 +91,7 @@ class SurvivingExclusions:
             finally:
                 await log.close()
 
-        with self._report_error("etcd"):
+        with self.report_error("etcd"):
             if log := open_shared_log(cluster, external_id):
                 asyncio.run(read_log(log))
         self._add_exclusions(self._get_exclusions(state))
@@ -113,7 +113,7 @@ class SurvivingExclusions:
         with contextlib.closing(LedgerFile(path.parent, True, path.name)) as file:
             with contextlib.suppress(OSError, StorageError):
                 state = read_checkpoint(file)
-            with self._report_error(path):
+            with self.report_error(path):
                 _apply_entries(state, iterate_entries(file, state.length, file.get_length()))
         return self._get_exclusions(state)
 
@@ -171,7 +171,7 @@ class SurvivingExclusions:
         return run_id, self._state.copy_id
 
     @contextlib.contextmanager
-    def _report_error(self, source: Path | str) -> Iterator[None]:
+    def report_error(self, source: object) -> Iterator[None]:
         try:
             yield
         except (DeploymentError, OSError, StorageError, msgspec.ValidationError) as error:
