@@ -12,6 +12,7 @@ from stagewise.storage.footprint import (
     estimate_current_footprints,
     estimate_footprint,
 )
+from stagewise.verifier.resources import find_initial_shortage
 from tests.storage.records import (
     create_first_records,
     create_state,
@@ -72,5 +73,16 @@ def test_disk_estimate_covers_the_only_verifier_of_a_second_machine():
 
 def test_short_run_needs_no_disk_space_for_snapshots_that_it_never_writes():
     config = load_config(preset="7b", overrides=["training.step_count=8"])
-    # Two snapshots of 6.5 GB, nine updates of 0.46 GB, and 4.9 GB for an export and downloads.
-    assert 21 < estimate_footprint(config, 1, 30, 4).disk_bytes / GIGABYTE < 22
+    # Step 0's snapshot of 3.2 GB, nine updates of 0.46 GB, and 4.9 GB for an export and downloads.
+    assert 12 < estimate_footprint(config, 1, 30, 4).disk_bytes / GIGABYTE < 13
+
+
+def test_verifier_needs_no_space_for_a_copy_if_every_stage_has_a_standby():
+    def find_shortage(verifier_count):
+        addresses = tuple(f"host-{index}:1" for index in range(verifier_count))
+        config = RunConfig(cluster=ClusterConfig(verifiers=addresses))
+        capacity = Capacity(GIGABYTE, estimate_footprint(config, 15, 1, 0).disk_bytes, {})
+        return find_initial_shortage(config, "verifier-1", capacity, 0)
+
+    assert "free disk space for stages 0, 1" in find_shortage(31)
+    assert find_shortage(32) is None

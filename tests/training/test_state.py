@@ -186,3 +186,11 @@ def test_non_finite_norm_is_refused():
     state = create_initial_state(LAYOUT, RunConfig())
     with pytest.raises(StateError, match="global_norm is nan"):
         apply_gradient(state, LAYOUT, RunConfig(), state.weights, float("nan"))
+
+
+def test_snapshot_omits_the_moments_of_step_0():
+    state = create_initial_state(LAYOUT, RunConfig())
+    assert len(snapshot := serialize_state(state)) < 8.1 * LAYOUT.parameter_count
+    rebuilt = rebuild_state(LAYOUT, snapshot, [])
+    assert rebuilt.weights_hash == state.weights_hash
+    assert not (rebuilt.first_moment.any() or rebuilt.second_moment.any())

@@ -41,6 +41,8 @@ REPLAY_READ_COUNT = 3
 """The update logs that are read while one is replayed."""
 FLOAT32_BYTES = 4
 STATE_TENSOR_COUNT = 4
+INITIAL_SNAPSHOT_FRACTION = 0.5
+"""The moments of step 0 are zeros, which a snapshot omits."""
 HEAP_OVERHEAD = 0.1
 """Freed memory that `malloc` retains. A 7B verifier's peak was 8% above the sum of its objects."""
 HOP_BYTES = 150
@@ -109,7 +111,8 @@ def estimate_footprint(
     interval, step_count = config.storage.snapshot_interval_steps, config.training.step_count
     # The last step and each checkpoint have a snapshot and its updates. One more snapshot is of
     # step 0, and the next is complete before the previous one is deleted. A short run writes fewer.
-    snapshot_count = min(checkpoint_count + 3, 1 + math.ceil(step_count / interval))
+    later_count = math.ceil(step_count / interval) if step_count >= interval else 0
+    snapshot_count = INITIAL_SNAPSHOT_FRACTION + min(checkpoint_count + 2, later_count)
     update_count = min((checkpoint_count + 1) * (interval + snapshot_step_count), step_count)
     disk = snapshot_count * sizes.snapshot + (update_count + 1) * sizes.update
     # The weights of an export, and the replicas that a large stage stores for workers' downloads.
