@@ -11,6 +11,7 @@ from stagewise.storage.footprint import (
     Footprint,
     estimate_current_footprints,
     estimate_footprint,
+    estimate_min_footprints,
 )
 from stagewise.verifier.resources import find_initial_shortage
 from tests.storage.records import (
@@ -80,8 +81,9 @@ def test_short_run_needs_no_disk_space_for_snapshots_that_it_never_writes():
 def test_verifier_needs_no_space_for_a_copy_if_every_stage_has_a_standby():
     def find_shortage(verifier_count):
         addresses = tuple(f"host-{index}:1" for index in range(verifier_count))
-        config = RunConfig(cluster=ClusterConfig(verifiers=addresses))
-        capacity = Capacity(GIGABYTE, estimate_footprint(config, 15, 1, 0).disk_bytes, {})
+        training = TrainingConfig(microbatch_count=1)
+        config = RunConfig(cluster=ClusterConfig(verifiers=addresses), training=training)
+        capacity = Capacity(GIGABYTE, estimate_min_footprints(config)[-1].disk_bytes, {})
         return find_initial_shortage(config, "verifier-1", capacity, 0)
 
     assert "free disk space for stages 0, 1" in find_shortage(31)
