@@ -307,6 +307,8 @@ class StageStorage:
         stage_index = self._layout.stage_index
         rank = machines[:stage_index].count(machines[stage_index])
         interval = self._config.storage.snapshot_interval_steps
+        if self._config.training.step_count < interval:
+            return 0  # `estimate_footprint` counts no further snapshot.
         return rank * interval // machines.count(machines[stage_index])
 
     def _select_chain(
