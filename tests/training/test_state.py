@@ -190,7 +190,8 @@ def test_non_finite_norm_is_refused():
 
 def test_snapshot_omits_the_moments_of_step_0():
     state = create_initial_state(LAYOUT, RunConfig())
-    assert len(snapshot := serialize_state(state)) < 8.1 * LAYOUT.parameter_count
+    snapshot = serialize_state(state)
+    assert len(snapshot) < 8.1 * LAYOUT.parameter_count
     rebuilt = rebuild_state(LAYOUT, snapshot, [])
     assert rebuilt.weights_hash == state.weights_hash
     assert not (rebuilt.first_moment.any() or rebuilt.second_moment.any())
