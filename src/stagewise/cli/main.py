@@ -23,6 +23,7 @@ from stagewise.storage.errors import StorageError
 UTF8_MODE = {"PYTHONUTF8": "1"}
 COMMAND_SUMMARIES = {
     "local": "Train on this machine, with one process for each node.",
+    "plan": "Estimate the speed, traffic and risk of a run.",
     "prepare-data": "Tokenize a corpus into a token file.",
     "init": "Write the run file, certificates and node bundles of a new run.",
     "start": "Start a new run, once its coordinator is running.",

@@ -12,6 +12,7 @@ from collections.abc import Collection, Mapping
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.protocol.worker import BACKWARD_PASS_COUNT
+from stagewise.verifier.scheduling.budget import BUDGET_CODEC, MAX_UPLINK_RATIO
 from stagewise.verifier.scheduling.routing import (
     SELECTION_SLACK,
     choose_gradient_codec,
@@ -22,10 +23,6 @@ from stagewise.verifier.scheduling.routing import (
 from stagewise.verifier.scheduling.timing import LinkTiming, TypicalOverheads
 
 TIME_SAMPLE_COUNT = 4
-# Smaller uploads shorten the step, but their noise raises the loss: journal/loss-gap.md.
-BUDGET_CODEC = "int1.25"
-# More bits gain almost nothing, and a new link's estimate can be far too high: journal/scaling.md.
-MAX_UPLINK_RATIO = 2
 # Overheads below this multiple of the stage's median are scheduling noise.
 OVERHEAD_TOLERANCE = 3.0
 # Shorter transfers count as equal: the worker's computation takes as long.
