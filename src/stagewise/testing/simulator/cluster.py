@@ -124,11 +124,11 @@ class Cluster:
             """A stored confirmation is visible to `status`, even if the node never reports it."""
             if label == CONFIRMED_LENGTH_KEY:
                 length = decode_checked(image.metadata[label], int, label)
-                for index, data in enumerate(image.entries[:length]):
-                    if data not in self._stored_entries:
-                        self._stored_entries.add(data)
-                        with contextlib.suppress(LogDamagedError):
+                with contextlib.suppress(LogDamagedError):  # No reader gets past the damage.
+                    for index, data in enumerate(image.entries[:length]):
+                        if data not in self._stored_entries:
                             self.on_record(index, parse_entries(index, [data])[0].decode_record())
+                            self._stored_entries.add(data)
 
         host.local_log.on_write = report_stored_records
         name = host.process.name

@@ -379,7 +379,8 @@ class Simulation:
         ids = {key for stage in commit.stages for key in (*stage.contributors, *stage.auditors)}
         names = {item.name for item in timeline.identities if item.worker_id in ids}
         names -= self._get_evicted_names()
-        return 2 * len(names & self._list_impaired_workers()) >= len(names)
+        available = {item.name for item in self.cluster.workers} - self._list_impaired_workers()
+        return 2 * len(names - available) >= len(names)
 
     def _list_impaired_workers(self) -> frozenset[str]:
         """Return the workers that a fault stops, cuts off, or makes violate the protocol."""
