@@ -73,6 +73,15 @@ The row then no longer sums to zero, and the large common component of the head'
 Small chunks would need hundreds of kernel launches for each microbatch. The second product adds a calculated 8% to the
 operations of the 7B model's last stage. Stochastic rounding would be free, but needs another quantizer in each back end, and was not tried.
 
+The threshold was later raised to 2⁻⁶. After 40 steps, the simulator's model of 256 tokens had a gradient error of 5.6%, which first looked like
+a tolerance that was too tight, and then like the saturated softmax. Replacing one product at a time found the head's backward pass again:
+about 190 unused tokens had equal probabilities just above 2⁻¹⁰, kept about three bits, and were all rounded the same way.
+
+| Threshold | 2⁻¹⁰ | 2⁻⁸ | **2⁻⁶** | 2⁻⁵ |
+|---|--:|--:|--:|--:|
+| The two worst steps of the simulator | 5.6; 4.9% | 0.61; 0.20% | 0.34; 0.11% | 0.17; 0.07% |
+| SmolLM2, two texts of 256 tokens | 0.74; 1.04% | 0.74; 1.04% | 0.74; 1.04% | 0.75; 1.05% |
+
 The rest comes from `down_proj`. The first token's activations reach 19,000, and its loss has 30 times the median token's error.
 The final figures are in [the manual](../docs/arithmetic.md#accuracy).
 

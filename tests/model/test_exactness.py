@@ -109,4 +109,4 @@ def test_streamed_audit_gives_the_contributors_weight_gradient(seed, max_saved_c
 
 
 def test_results_change_only_with_the_kernel_version():
-    assert (KERNEL_VERSION, compute_stage_digest(seed_count=16)) == (1, "8779f9cb59b15540")
+    assert (KERNEL_VERSION, compute_stage_digest(seed_count=16)) == (2, "72b530730773b009")

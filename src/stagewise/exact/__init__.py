@@ -5,7 +5,7 @@ definition. `selection` returns the fastest back end that passes `conformance` o
 See docs/arithmetic.md.
 """
 
-KERNEL_VERSION = 1
+KERNEL_VERSION = 2
 """Increases with every change to the bits of a result."""
 MAX_PRODUCT_LENGTH = 2**16
 """Of a dot product. Up to this length, the sum of two products of int8 limbs fits int32."""

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 
 HEAD_CHUNK_SIZE = 4096
 """The rows of the head in one product. A change needs a new `KERNEL_VERSION`."""
-SMALL_PROBABILITY = 2.0**-10
+SMALL_PROBABILITY = 2.0**-6
 """Smaller probabilities get their own product with the head. Beside the large ones, most would be
 rounded to zero, which biases the gradient. See journal/exact-arithmetic.md."""
 MAX_SAVED_LOGIT_COUNT = 2**24

@@ -25,8 +25,8 @@ from stagewise.training.state import StageState, create_initial_state
 _TOLERANCE = 1e-4
 # Both optimizers normalize the gradient, which amplifies rounding in its small components.
 _WEIGHT_TOLERANCE = 1e-2
-_AUTOGRAD_TOLERANCE = 5e-2
-"""Ten times the largest quantization error of the exact arithmetic in seeds 0 to 23."""
+_AUTOGRAD_TOLERANCE = 2e-2
+"""Several times the largest quantization error of the exact arithmetic in 60 steps."""
 
 
 def compute_exact_gradients(

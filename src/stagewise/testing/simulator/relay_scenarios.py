@@ -36,11 +36,7 @@ class RelayLossSimulation(RelaySimulation):
     """A relay's fault may refuse only the open attempts, and no worker may be blamed for it."""
 
     def draw_scenario(self) -> Scenario:
-        # It has ten times the steps of others. Their gradients must stay above the rounding error.
-        config = (scenario := super().draw_scenario()).config
-        optimizer = replace(config.optimizer, learning_rate=config.optimizer.learning_rate / 10)
-        config = replace(config, optimizer=optimizer)
-        return dataclasses.replace(scenario, config=config, attacks={})
+        return dataclasses.replace(super().draw_scenario(), attacks={})
 
     async def run_episodes(self) -> None:
         apply_event = StageDetector.apply_event
