@@ -197,6 +197,10 @@ class StorageConfig(Section, frozen=True, kw_only=True):
     """The number of recent steps whose per-microbatch routes are retained."""
 
 
+REMOVED_ADDRESS = "removed"
+"""Stands for a removed verifier in `cluster.verifiers`, so that the others keep their names."""
+
+
 class ClusterConfig(Section, frozen=True, kw_only=True):
     """The trusted nodes. Node `verifier-3` listens on `verifiers[3]`, a `host:port` address."""
 

@@ -7,6 +7,7 @@ from stagewise.audit.ledger import audit_ledger
 from stagewise.audit.report import AuditReport
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.transport.peers import get_verifier_addresses
 
 
 def audit_run(run_directory: RunDirectory) -> AuditReport:
@@ -20,7 +21,7 @@ def audit_run(run_directory: RunDirectory) -> AuditReport:
     verifiers = run_directory.list_node_directories("verifier")
     directories = [*run_directory.list_node_directories("coordinator"), *verifiers]
     local_count = max(len(verifiers), _count_launched_verifiers(run_directory))
-    is_complete = local_count >= len(cluster.verifiers)
+    is_complete = local_count >= len(get_verifier_addresses(cluster))
     replay = audit_ledger(run_directory, directories, cluster, report)
     blobs = BlobAudit(directories, is_complete, report)
     blobs.check_files()

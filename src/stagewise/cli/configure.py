@@ -10,7 +10,7 @@ from stagewise.cli.options import override_option, pass_run_directory
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.deployment.constraints import check_continuation
-from stagewise.deployment.control import call_leader, request_change
+from stagewise.deployment.control import call_leader, request_change, request_leader_state
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
@@ -23,6 +23,7 @@ from stagewise.deployment.run_update import (
 )
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.model.errors import CheckpointError
+from stagewise.protocol.base import Done
 from stagewise.protocol.settings import (
     HISTORY_KEY,
     NODE_KEY_PREFIXES,
@@ -39,12 +40,13 @@ from stagewise.protocol.status import (
     Applied,
     ChangeSettings,
     GetStatus,
+    RemoveVerifiers,
     RunStatus,
     VerifiersAdded,
 )
 from stagewise.storage.settings import assign_revision, identify_settings
 from stagewise.training.schedule import compute_depth, compute_learning_rate
-from stagewise.transport.peers import extend_cluster
+from stagewise.transport.peers import extend_cluster, list_removed_verifiers
 
 
 @click.command("configure")
@@ -54,6 +56,7 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     """Apply DIR/run.toml and --set to a running run, at one step on every node and worker.
 
     Verifiers that `stagewise init --add-verifier` appended must be running, and join the run.
+    Those of `--remove-verifier` hand over their stages, and leave it.
     """
     stored = run_directory.read_config()
     config = load_config(overrides=overrides, base=stored, is_started=True)
@@ -89,6 +92,7 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
         click.echo("\n".join([*changes, f"Revision {revision} applies from step {step}."]))
     update_run_files(run_directory, config)
     _add_verifiers(run_directory, config)
+    _remove_verifiers(run_directory, config)
 
 
 def _describe_rate_change(old: RunConfig, new: RunConfig, step: int) -> list[str]:
@@ -105,6 +109,16 @@ def _add_verifiers(run_directory: RunDirectory, config: RunConfig) -> None:
     addition = AddVerifiers(config.cluster.verifiers)
     for name in request_change(run_directory, addition, VerifiersAdded).names:
         click.echo(f"Added {name}.")
+
+
+def _remove_verifiers(run_directory: RunDirectory, config: RunConfig) -> None:
+    if not (names := list_removed_verifiers(config.cluster.verifiers)):
+        return
+    removed = list_removed_verifiers(request_leader_state(run_directory).verifiers)
+    if names := [name for name in names if name not in removed]:
+        click.echo(f"Moving the stages of {', '.join(names)}, until each has two other copies.")
+        request_change(run_directory, RemoveVerifiers(tuple(names)), Done)
+        click.echo(f"Removed {', '.join(names)}. Erase the bundle, or rotate the credentials.")
 
 
 def _check_node_settings(stored: RunConfig, config: RunConfig) -> None:

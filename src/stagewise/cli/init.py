@@ -18,7 +18,7 @@ from stagewise.cli.options import (
     outdated_option,
     override_option,
 )
-from stagewise.config import DataConfig, RunConfig
+from stagewise.config import REMOVED_ADDRESS, DataConfig, RunConfig
 from stagewise.deployment.arguments import (
     has_argument_history,
     resolve_arguments,
@@ -43,6 +43,11 @@ from stagewise.deployment.settings import format_value
 from stagewise.detection.auditor_count import describe_collusion_risk
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
 from stagewise.protocol.settings import flatten_config
+from stagewise.transport.peers import (
+    get_verifier_addresses,
+    list_removed_verifiers,
+    remove_verifiers,
+)
 
 FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410, "relays": 7500}
 LOOPBACK_HOSTS = {"coordinators": ["127.0.0.1"], "verifiers": ["127.0.0.1"] * 2}
@@ -51,6 +56,9 @@ Next:
 - Copy each new verifier's directory in {directory}/bundles to its machine.
 - Run `stagewise verifier BUNDLE` there, and then `stagewise configure {directory}` here.
 - If the run has not started yet, copy all bundles again instead."""
+REMOVAL_STEPS = """
+Next:
+- Run `stagewise configure {directory}` here. If the verifier still works, leave it running."""
 
 
 @click.command("init")
@@ -86,6 +94,13 @@ Next:
     metavar="HOST[:PORT]",
     help="The address of a relay, which volunteers should be able to reach. Also repeatable.",
 )
+@click.option(
+    "--remove-verifier",
+    "removed_verifiers",
+    multiple=True,
+    metavar="NAME",
+    help="Remove a verifier, such as verifier-2, or the one at HOST[:PORT]. Also repeatable.",
+)
 @override_option
 @click.option(
     "--from-run",
@@ -108,6 +123,7 @@ def command(
     from_step: int | None,
     allows_outdated: bool,
     added_verifiers: tuple[str, ...],
+    removed_verifiers: tuple[str, ...],
     **hosts: tuple[str, ...],
 ) -> None:
     """Write DIR/run.toml, the credentials, and a bundle for each trusted node.
@@ -167,6 +183,12 @@ def command(
         resolved.record_added_verifiers(added[len(config.cluster.verifiers) :])
         override = _format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
+    if removed_verifiers:
+        removed_names = [_find_verifier(config, item) for item in _split_lists(removed_verifiers)]
+        override = _format_addresses(
+            "verifiers", remove_verifiers(config.cluster.verifiers, removed_names)
+        )
+        config = load_config(overrides=[override], base=config, is_started=is_started)
     config = prepare_update(run_directory, config)
     metadata_location = find_checkpoint_metadata(run_directory, config)
     if config.model.checkpoint and not is_started:
@@ -208,6 +230,8 @@ def command(
     click.echo(describe_collusion_risk(config.verification, config.local.workers_per_stage))
     if added_verifiers:
         click.echo(ADDITION_STEPS.format(directory=run_directory.path))
+    elif removed_verifiers and is_started:
+        click.echo(REMOVAL_STEPS.format(directory=run_directory.path))
     else:
         click.echo(_format_next_steps(run_directory, config, bundled_paths))
     for warning in find_config_warnings(config, sampler):
@@ -242,6 +266,24 @@ def _list_model_edits(run_directory: RunDirectory, base: RunConfig) -> list[str]
     ]
 
 
+def _split_lists(arguments: Sequence[str]) -> list[str]:
+    return ",".join(arguments).replace(",", " ").split()
+
+
+def _find_verifier(config: RunConfig, argument: str) -> str:
+    """Return the name of the one verifier that has the name, address or host `argument`."""
+    addresses, text = get_verifier_addresses(config.cluster), argument.lower()
+    names = [name for name in list_removed_verifiers(config.cluster.verifiers) if name == text] or [
+        name
+        for name, address in addresses.items()
+        if text in (name, address.lower(), address.lower().rpartition(":")[0])
+    ]
+    if len(names) != 1:
+        listing = ", ".join(f"{name} at {address}" for name, address in addresses.items())
+        raise DeploymentError(f"{argument} matches {len(names)} verifiers. The run has {listing}.")
+    return names[0]
+
+
 def _format_addresses(key: str, arguments: Sequence[str]) -> str:
     return f"cluster.{key}={format_value(_complete_addresses(arguments, FIRST_PORTS[key]))}"
 
@@ -250,7 +292,7 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
     """Give consecutive ports to the nodes that share a host and have no port."""
     node_counts: collections.Counter[str] = collections.Counter()
     addresses = []
-    for host in ",".join(arguments).replace(",", " ").split():
+    for host in _split_lists(arguments):
         if host.startswith(("0.0.0.0", "[::]")):
             raise DeploymentError(
                 f"{host} is not an address that other machines can dial. Give the public name or "
@@ -258,7 +300,7 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
             )
         if host.count(":") > 1 and not host.startswith("["):
             raise DeploymentError(f"{host} is not HOST[:PORT]. Put an IPv6 address in brackets.")
-        has_port = ":" in host and not host.endswith("]")
+        has_port = (":" in host and not host.endswith("]")) or host == REMOVED_ADDRESS
         addresses.append(host if has_port else f"{host}:{first_port + node_counts[host]}")
         node_counts[host] += 1
     return addresses
@@ -319,7 +361,7 @@ def _print_requirements(config: RunConfig) -> None:
         table.add_row(role, *(format_bytes(round(size)) if size else "-" for size in needs))
     click.echo(
         f"Estimated needs of {config.model.stage_count} stages on "
-        f"{len(config.cluster.verifiers)} verifiers, with {worker_count} workers a stage:"
+        f"{len(get_verifier_addresses(config.cluster))} verifiers, with {worker_count} workers a stage:"
     )
     create_console().print(table)
     click.echo("A verifier that takes over a lost one's stages needs room for those as well.")

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+from collections import Counter
 from collections.abc import Collection
 
 from stagewise.config import RunConfig
@@ -92,6 +93,8 @@ class Leader:
             peers, list(self._machines), config.cluster.failover_seconds, self._machines
         )
         self._health.can_exclude = self._can_exclude
+        self.drained_names: Counter[str] = Counter()
+        """The verifiers whose stages move away, each with the number of requests for that."""
         self._refusal: Stall | None = None
         self._registry = WorkerRegistry(ledger, host.random, self._list_stage_reports)
         self._refusal_count = 0
@@ -184,6 +187,38 @@ class Leader:
     def find_pin_shortage(self) -> str | None:
         """Return what a verifier lacks for one more pinned step."""
         return find_pin_shortage(self._config, self._ledger.state, self._health.last_capacities)
+
+    async def check_removal(self, names: Collection[str]) -> None:
+        """Raise `RecordError` unless the run could continue if `names` failed now."""
+
+        def list_measured_names() -> list[str]:
+            capacities = self._health.get_view(self._machines).exclude_verifiers(names).capacities
+            return [] if None in capacities.values() else list(capacities)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CAPACITY_TIMEOUT_SECONDS):
+                await self._health.wait_until(list_measured_names)
+        healthy, state = list_measured_names(), self._ledger.state
+        quorum = Quorum(self._config.cluster, state.topology.locations)
+        if len(healthy) < 2 or not quorum.can_confirm(healthy):
+            raise RecordError(
+                f"without {', '.join(names)}, the healthy verifiers ({', '.join(healthy) or 'none'})"
+                f" are no quorum: at least {max(quorum.majority, 2)} on two machines. Start or add "
+                "verifiers first, or remove fewer at a time."
+            )
+        if not self._can_exclude(names):
+            raise RecordError(
+                f"the other verifiers lack the memory or the disk space for the stages of "
+                f"{', '.join(names)}. Add a verifier first."
+            )
+
+    def is_drained(self, names: Collection[str]) -> bool:
+        """Return whether other verifiers hold every stage, each with two complete copies."""
+        state = self._ledger.state
+        if any(name in names for item in state.placements for name in item.holders):
+            return False
+        reports = {name: self._health.get_report(name) for name in self._machines}
+        return not list_missing_copies(state, reports.get)
 
     def get_stage_report(self, stage_index: int) -> StageReport | None:
         placements = self._ledger.state.placements
@@ -292,7 +327,7 @@ class Leader:
                 count = max(count, self._config.scheduling.min_workers_per_stage)
                 footprint = estimate_footprint(self._config, index, count, len(state.cursors))
                 footprints[index] = min(footprints[index], footprint)
-        cluster = self._health.get_view(self._machines)
+        cluster = self._health.get_view(self._machines).exclude_verifiers(+self.drained_names)
         excess_stages = DiskReserves(self._config, state, cluster).excess_stages
         cluster = dataclasses.replace(cluster, excess_stages=excess_stages)
         return place_stages(state.placements, footprints, cluster)

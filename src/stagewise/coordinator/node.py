@@ -38,6 +38,7 @@ from stagewise.protocol.status import (
     ChangeSettings,
     EvictWorker,
     GetStatus,
+    RemoveVerifiers,
     RequestRollback,
     RevokeInvitations,
     RunStatus,
@@ -61,6 +62,7 @@ from stagewise.transport.peers import (
     Peers,
     get_node_addresses,
     get_verifier_addresses,
+    get_verifier_index,
     select_members,
 )
 
@@ -75,8 +77,8 @@ ELECTION_TIMEOUT_SECONDS = 4.0
 RESTART_DELAY_FACTOR = 2
 """After an exception, a standby has this many times `failover_seconds` to take the lead."""
 
-WithdrawableRequest = ChangeSettings | RequestRollback
-"""The requests that `_append_between_attempts` drops once their connection is closed."""
+WithdrawableRequest = ChangeSettings | RequestRollback | RemoveVerifiers
+"""The requests that are dropped once their connection is closed."""
 
 
 class Coordinator:
@@ -282,6 +284,8 @@ class Coordinator:
             return self._set_pin(self._leader, CheckpointPin(message.step_count, message.is_pinned))
         if isinstance(message, AddVerifiers):
             return self._add_verifiers(message.verifiers)
+        if isinstance(message, RemoveVerifiers):
+            return self._remove_verifiers(self._leader, connection, message.names)
         if isinstance(message, EvictWorker):
             step = self._ledger.state.committed_step_count
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
@@ -328,9 +332,41 @@ class Coordinator:
             if state.epoch > epoch:
                 raise RequestError("refused", "the leader has changed. Repeat the command.")
             await asyncio.sleep(EPOCH_POLL_SECONDS)
+        names = get_verifier_addresses(replace(self._config.cluster, verifiers=verifiers))
         return VerifiersAdded(
-            tuple(get_verifier_addresses(self._peers.cluster))[previous_count : len(verifiers)]
+            tuple(name for name in names if get_verifier_index(name) >= previous_count)
         )
+
+    async def _remove_verifiers(
+        self, leader: Leader, connection: Connection, requested: tuple[str, ...]
+    ) -> Done:
+        """An interrupted command closes `connection`, which returns the stages."""
+        state, epoch = self._ledger.state, self._ledger.state.epoch
+
+        def list_remaining_names() -> list[str]:
+            members = get_verifier_addresses(select_members(self._config.cluster, state.verifiers))
+            return [name for name in requested if name in members]
+
+        if not (names := list_remaining_names()):
+            return Done()
+        with _convert_ledger_errors():
+            await leader.check_removal(names)
+            leader.drained_names.update(names)
+            try:
+                while leader is self._leader and not connection.is_closed:
+                    if leader.is_drained(+leader.drained_names):
+                        await leader.check_removal(+leader.drained_names)
+                        if leader is self._leader and leader.is_drained(names):
+                            self._ledger.remove_verifiers(names)
+                            break
+                    await asyncio.sleep(EPOCH_POLL_SECONDS)
+            finally:
+                leader.drained_names.subtract(names)
+        while list_remaining_names():
+            if state.epoch > epoch or connection.is_closed:
+                raise RequestError("refused", "the leader has changed. Repeat the command.")
+            await asyncio.sleep(EPOCH_POLL_SECONDS)
+        return Done()
 
     async def _roll_back_run(
         self, leader: Leader, connection: Connection, step_count: int

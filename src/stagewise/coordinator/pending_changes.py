@@ -18,12 +18,14 @@ from stagewise.protocol.status import (
     AddVerifiers,
     ChangeSettings,
     EvictWorker,
+    RemoveVerifiers,
     RequestRollback,
     RevokeInvitations,
     SetPaused,
     SetPinned,
 )
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.transport.peers import list_removed_verifiers
 
 
 def describe_pending_changes(
@@ -58,4 +60,13 @@ def _describe_change(change: Record | Message, state: LedgerState) -> str | None
             return "a revocation of invitations"
         case Epoch() | AddVerifiers() if 0 < len(state.verifiers) < len(change.verifiers):
             return "the addition of verifiers"
+        case RemoveVerifiers():
+            return f"the removal of {', '.join(change.names)}"
+        case Epoch() if names := _list_new_removals(change, state):
+            return f"the removal of {', '.join(names)}"
     return None
+
+
+def _list_new_removals(epoch: Epoch, state: LedgerState) -> list[str]:
+    removed = list_removed_verifiers(state.verifiers or epoch.verifiers)
+    return [name for name in list_removed_verifiers(epoch.verifiers) if name not in removed]

@@ -31,6 +31,15 @@ class ClusterView:
     excess_stages: Mapping[tuple[str, int], str] = field(default_factory=dict)
     """See `DiskReserves`."""
 
+    def exclude_verifiers(self, names: Collection[str]) -> "ClusterView":
+        """Return the view in which `names` have failed."""
+        return replace(
+            self,
+            capacities={name: item for name, item in self.capacities.items() if name not in names},
+            stable=[name for name in self.stable if name not in names],
+            unwritable={name: item for name, item in self.unwritable.items() if name not in names},
+        )
+
     def get_failure_rank(self, name: str) -> int:
         return self.recently_failed.index(name) if name in self.recently_failed else -1
 
@@ -80,12 +89,7 @@ def can_place_without(
     cluster: ClusterView,
 ) -> bool:
     """Return whether all stages can leave the verifiers `names`."""
-    cluster = replace(
-        cluster,
-        capacities={name: item for name, item in cluster.capacities.items() if name not in names},
-        stable=[name for name in cluster.stable if name not in names],
-    )
-    placements = place_stages(current, footprints, cluster).placements
+    placements = place_stages(current, footprints, cluster.exclude_verifiers(names)).placements
     return not any(name in names for placement in placements for name in placement.holders)
 
 
@@ -103,7 +107,7 @@ def find_machine_shortage(
     capacities = {
         other: capacity
         for other, capacity in cluster.capacities.items()
-        if capacity is not None and cluster.machines[other] == cluster.machines[name]
+        if capacity is not None and cluster.machines[other] == cluster.machines.get(name)
     }
     available = [item.machine_available_bytes for item in capacities.values()]
     if len(capacities) < 2 or available[0] is None:
@@ -164,6 +168,8 @@ class _Planner:
         """
         cluster, names = self._cluster, list(self._cluster.machines)
         owner, previous = self._owners[stage_index], self._previous[stage_index]
+        if owner not in names:  # A restore has removed it, and no other can take over yet.
+            return
         start = names.index(owner)
         candidates = [
             name

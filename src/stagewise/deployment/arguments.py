@@ -60,7 +60,7 @@ class ResolvedArguments(NamedTuple):
         verifiers = self.config.cluster.verifiers
         if self.history and not self.history.added_verifiers.issuperset(verifiers[first_index:]):
             addresses = [item for item in addresses if item not in self.history.added_verifiers]
-        return [*dict.fromkeys((*verifiers, *addresses))]
+        return [*verifiers, *(item for item in dict.fromkeys(addresses) if item not in verifiers)]
 
     def record_added_verifiers(self, addresses: Sequence[str]) -> None:
         if self.history is not None:

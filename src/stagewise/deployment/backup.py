@@ -27,6 +27,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
 from stagewise.deployment.backup_credentials import create_copy_authority, store_backup_keys
@@ -83,7 +84,16 @@ from stagewise.storage.log import MAX_BATCH_COUNT
 from stagewise.storage.settings import identify_settings, select_latest_config
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
 from stagewise.transport.authority import save_credentials
-from stagewise.transport.peers import Peers, extend_cluster, get_node_addresses, parse_address
+from stagewise.transport.peers import (
+    Peers,
+    get_node_addresses,
+    get_verifier_addresses,
+    get_verifier_index,
+    list_removed_verifiers,
+    merge_members,
+    parse_address,
+    remove_verifiers,
+)
 from stagewise.transport.system import create_host
 
 COPY_ATTEMPT_COUNT = 5
@@ -229,11 +239,24 @@ def _restore_files(
 def _extend_members(
     backup: Path, state: LedgerState, run_directory: RunDirectory, verifier_names: list[str]
 ) -> tuple[str, ...]:
-    """Return `Restore.verifiers`. The other nodes' run files may lack an added verifier."""
+    """Return `Restore.verifiers`.
+
+    The other nodes' run files may lack an added verifier, and the backup may have a removed one.
+    """
     cluster = run_directory.read_config().cluster
-    count = 1 + min(int(name.removeprefix("verifier-")) for name in verifier_names)
+    count = 1 + min(map(get_verifier_index, verifier_names))
     members = state.verifiers or RunDirectory(backup).read_config().cluster.verifiers
-    return cluster.verifiers[:count] if count > len(members) else ()
+    verifiers = (
+        merge_members(cluster.verifiers[:count], members) if count > len(members) else members
+    )
+    verifiers = remove_verifiers(verifiers, list_removed_verifiers(cluster.verifiers))
+    if not (remaining := get_verifier_addresses(replace(cluster, verifiers=verifiers)).keys()) & {
+        *verifier_names
+    }:
+        raise DeploymentError(
+            f"{verifier_names[0]} was removed from the run. Restore into {' or '.join(remaining)}."
+        )
+    return () if verifiers == members else verifiers
 
 
 def _create_copy(backup: RunDirectory, directory: Path) -> None:
@@ -241,18 +264,18 @@ def _create_copy(backup: RunDirectory, directory: Path) -> None:
     config, authority = backup.read_config(), create_copy_authority(backup)
     create_directory(directory)
     output = RunDirectory(directory)
-    addresses = _draw_other_addresses(get_node_addresses(config.cluster).values())
-    count = len(config.cluster.coordinators)
+    count, verifiers = len(config.cluster.coordinators), config.cluster.verifiers
+    addresses = _draw_other_addresses(
+        get_node_addresses(config.cluster).values(), count + len(verifiers)
+    )
     cluster = ClusterConfig(
         coordinators=addresses[:count],
-        verifiers=addresses[count:][: len(config.cluster.verifiers)],
+        verifiers=remove_verifiers(addresses[count:], list_removed_verifiers(verifiers)),
         failover_seconds=config.cluster.failover_seconds,
     )
     text = _read_portable_run_file(backup)
-    local = msgspec.structs.replace(config.local, verifier_count=len(cluster.verifiers))
-    text = update_run_file(
-        text, config, msgspec.structs.replace(config, cluster=cluster, local=local)
-    )
+    local = replace(config.local, verifier_count=len(cluster.verifiers))
+    text = update_run_file(text, config, replace(config, cluster=cluster, local=local))
     replace_file(output.copy_id_file, secrets.token_hex(8).encode())
     output.store_launch_path()
     save_credentials(output.get_credentials_directory(OPERATOR_NAME), authority)
@@ -261,15 +284,15 @@ def _create_copy(backup: RunDirectory, directory: Path) -> None:
     _copy_run_files(backup, output, text.encode())
 
 
-def _draw_other_addresses(addresses: Collection[str]) -> tuple[str, ...]:
-    """Return as many free loopback addresses, with none of the ports of `addresses`."""
+def _draw_other_addresses(addresses: Collection[str], count: int) -> tuple[str, ...]:
+    """Return `count` free loopback addresses, with none of the ports of `addresses`."""
     used_ports = {parse_address(address)[1] for address in addresses}
     with ExitStack() as stack:
         ports = [
             stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-            for _ in range(2 * len(addresses))
+            for _ in range(count + len(addresses))
         ]
-    return tuple(f"127.0.0.1:{port}" for port in ports if port not in used_ports)[: len(addresses)]
+    return tuple(f"127.0.0.1:{port}" for port in ports if port not in used_ports)[:count]
 
 
 def _collect_exclusions(
@@ -447,8 +470,10 @@ def _update_run_file(backup: RunDirectory) -> None:
     config = select_latest_config(state.settings, backup.read_config())
     if identify_settings(get_shared_settings(config)) not in config.training.settings_history[-1:]:
         config = replace_history(config, ())  # `init` would take the new values for edits.
-    cluster = extend_cluster(config.cluster, state.verifiers)
-    update_run_files(backup, msgspec.structs.replace(config, cluster=cluster))
+    cluster = replace(
+        config.cluster, verifiers=merge_members(config.cluster.verifiers, state.verifiers)
+    )
+    update_run_files(backup, replace(config, cluster=cluster))
 
 
 def _read_backup(source: Location, backup: Path) -> tuple[Manifest, LedgerState]:

@@ -1,12 +1,13 @@
 """Checks the relations between settings, and the changes that an existing run allows."""
 
-from stagewise.config import ClusterConfig, ModelConfig, RunConfig
+from stagewise.config import REMOVED_ADDRESS, ClusterConfig, ModelConfig, RunConfig
 from stagewise.coordinator.health import POLL_SECONDS
 from stagewise.deployment.limits import check_limits
 from stagewise.deployment.settings import SettingError, format_value
 from stagewise.model.layout import create_layout, find_layer_count_error
 from stagewise.protocol.framing import MAX_FRAME_BYTES
 from stagewise.protocol.settings import FIXED_KEY_PREFIXES, flatten_config
+from stagewise.transport.peers import get_verifier_addresses
 
 MAX_STAGE_PARAMETER_COUNT = (2**32 - 1) // 4
 """A snapshot stores each float32 tensor as one MessagePack value, whose length has 32 bits."""
@@ -58,7 +59,8 @@ def check_continuation(existing: RunConfig, requested: RunConfig) -> None:
             "cluster.verifiers",
             requested.cluster.verifiers,
             f"this run has {verifier_count} verifiers, and a majority of those holds "
-            "its ledger. Keep at least as many (local.verifier_count); an address may change.",
+            "its ledger. Keep at least as many (local.verifier_count), or use `stagewise init "
+            "--remove-verifier`.",
         )
 
 
@@ -122,10 +124,15 @@ def _check_cluster(cluster: ClusterConfig) -> None:
             cluster.failover_seconds,
             f"use at least {2 * POLL_SECONDS:g}, twice the interval of the health checks.",
         )
+    if REMOVED_ADDRESS in cluster.verifiers and len(get_verifier_addresses(cluster)) < 2:
+        remedy = "each step needs two copies, so two verifiers must remain. Add one first."
+        raise SettingError("cluster.verifiers", cluster.verifiers, remedy)
     keys_by_address: dict[str, str] = {}
     for role in ("coordinators", "verifiers", "relays"):
         for index, address in enumerate(getattr(cluster, role)):
             key = f"cluster.{role}[{index}]"
+            if (role, address) == ("verifiers", REMOVED_ADDRESS):
+                continue
             host, _, port = address.rpartition(":")
             if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
                 raise SettingError(key, address, 'use HOST:PORT, such as "192.0.2.10:7400".')

@@ -21,6 +21,7 @@ from stagewise.protocol.status import (
     ChangeSettings,
     EvictWorker,
     GetStatus,
+    RemoveVerifiers,
     RequestRollback,
     RevokeInvitations,
     RunStatus,
@@ -89,7 +90,8 @@ def call_leader(
         | ChangeSettings
         | RequestRollback
         | AddVerifiers
-        | SetPinned,
+        | SetPinned
+        | RemoveVerifiers,
     )
     if request == GetStatus():
         request = GetStatus(position)

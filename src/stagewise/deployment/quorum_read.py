@@ -38,7 +38,12 @@ from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.quorum import Quorum, has_moved
 from stagewise.storage.receipts import get_operator_position, is_other_restore, is_position_required
-from stagewise.transport.peers import Peers, get_coordinator_addresses, select_members
+from stagewise.transport.peers import (
+    Peers,
+    get_coordinator_addresses,
+    get_verifier_addresses,
+    select_members,
+)
 from stagewise.transport.system import create_host
 
 READ_ATTEMPT_COUNT = 5
@@ -383,7 +388,8 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
                     ledger.coordinators = coordinators
                     if ledger.is_behind_coordinator():
                         continue
-                if len(ledger.state.verifiers) > len(names):
+                members = get_verifier_addresses(select_members(cluster, ledger.state.verifiers))
+                if not members.keys() <= set(names):
                     peers.add_verifiers(ledger.state.verifiers)
                 elif ledger.is_tail_decided or not ledger.running_names:
                     break

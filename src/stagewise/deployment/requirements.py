@@ -16,6 +16,7 @@ from stagewise.storage.footprint import (
     estimate_stage_sizes,
     list_default_holders,
 )
+from stagewise.transport.peers import get_verifier_addresses
 from stagewise.worker.memory import estimate_device_bytes, estimate_host_bytes
 
 COMMIT_BYTES_PER_STAGE = 500
@@ -34,7 +35,7 @@ class Requirements(NamedTuple):
 def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str, Requirements]:
     """Return the requirements by role. A worker computes on a GPU."""
     model, training = config.model, config.training
-    verifier_count = len(config.cluster.verifiers)
+    verifier_count = len(get_verifier_addresses(config.cluster))
     stages, workers = zip(
         *(_estimate_stage(config, index, workers_per_stage) for index in range(model.stage_count)),
         strict=True,

@@ -64,6 +64,7 @@ from stagewise.protocol.settings import apply_stored_settings, get_shared_settin
 from stagewise.protocol.status import GetStatus, RunStatus
 from stagewise.storage.files import flush_ledger
 from stagewise.storage.settings import assign_revision, identify_settings, is_based_on
+from stagewise.transport.peers import list_removed_verifiers, remove_verifiers
 
 POLL_INTERVAL_SECONDS = 0.2
 STATUS_TIMEOUT_SECONDS = 10.0
@@ -220,6 +221,8 @@ class LocalCluster:
             ),
             relays=reserve_addresses(previous.cluster.relays, relay_count, stack),
         )
+        removed_names = list_removed_verifiers(existing.cluster.verifiers) if existing else []
+        cluster = replace(cluster, verifiers=remove_verifiers(cluster.verifiers, removed_names))
         worker_count = config.local.workers_per_stage
         scheduling = replace(config.scheduling, min_workers_per_stage=worker_count)
         _, state = read_longest_ledger(run_directory)

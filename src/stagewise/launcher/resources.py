@@ -6,6 +6,7 @@ import socket
 import sys
 from collections.abc import Iterator, Sequence
 
+from stagewise.config import REMOVED_ADDRESS
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.transport.peers import parse_address
@@ -44,7 +45,10 @@ def reserve_addresses(
     On Linux a node can listen on a port that a socket without `listen` keeps bound. That socket
     keeps outgoing connections from taking the port while the node is down.
     """
-    ports = [parse_address(address)[1] for address in previous_addresses] + [0] * count
+    ports = [
+        0 if item == REMOVED_ADDRESS else parse_address(item)[1] for item in previous_addresses
+    ]
+    ports += [0] * count
     reservations = [stack.enter_context(socket.socket()) for _ in range(count)]
     for reservation, port in zip(reservations, ports, strict=False):
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

@@ -11,6 +11,7 @@ from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.transport.authority import Authority
 from stagewise.transport.invitation import create_invitation
 from stagewise.transport.link import MEGABIT, Link, LinkProfile, draw_worker_link
+from stagewise.transport.peers import list_removed_verifiers
 
 WORKER_NICENESS = 5
 """Applies if workers outnumber the cores. They would starve trusted nodes into a failover."""
@@ -37,6 +38,7 @@ def create_node_specs(
     verifiers = [
         NodeSpec(f"verifier-{index}", "verifier", index if index < stage_count else None, link)
         for index in range(get_verifier_count(config))
+        if f"verifier-{index}" not in list_removed_verifiers(config.cluster.verifiers)
     ]
     relays = [
         NodeSpec(f"relay-{index}", "relay", index % stage_count, link)

@@ -325,7 +325,8 @@ class Restore(Record, frozen=True):
     copy_id: str = ""
     """Set if the backup was restored into a new directory, beside which the original may run."""
     verifiers: tuple[str, ...] = ()
-    """Set if the backup was restored into a verifier that it lacks, which is the last of these."""
+    """Set if the backup was restored into a verifier that it lacks, or one whose run file
+    has removed others."""
     last_history_id: int = 0
     """The first epoch of the latest restore that `restore` found. The next epoch exceeds it."""
 

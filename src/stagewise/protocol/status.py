@@ -246,6 +246,12 @@ class VerifiersAdded(Message, frozen=True):
     names: tuple[str, ...]
 
 
+class RemoveVerifiers(Message, frozen=True):
+    """Operator to coordinator: move their stages, then end their votes. The reply is `Done`."""
+
+    names: tuple[str, ...]
+
+
 class Applied(Message, frozen=True):
     """A record that waited for the end of the open attempts is durable."""
 

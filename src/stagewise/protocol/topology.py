@@ -27,7 +27,7 @@ class Topology(msgspec.Struct, frozen=True):
     """The holders of the records of one epoch. It is empty in a ledger of release 0.4.0."""
 
     locations: tuple[NodeLocation, ...] = ()
-    """By verifier index. A mirror at another location confirms no record of the epoch."""
+    """Of the members, in order. A mirror at another location confirms no record of the epoch."""
     coordinator_hosts: tuple[str, ...] = ()
     """By coordinator index, as in the leader's run file."""
     etcd_addresses: tuple[str, ...] = ()

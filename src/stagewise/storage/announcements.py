@@ -11,7 +11,7 @@ from stagewise.protocol.storage import AnnounceLedger
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.storage.quorum import LEDGER_CHANNEL
 from stagewise.storage.receipts import get_position
-from stagewise.transport.peers import Peers, get_coordinator_addresses, get_verifier_addresses
+from stagewise.transport.peers import Peers, get_coordinator_addresses, get_verifier_index
 
 INTERVAL_SECONDS = 0.5
 TIMEOUT_SECONDS = 2.0
@@ -20,7 +20,7 @@ EXPIRY_SECONDS = 10.0
 
 async def announce_ledger(mirror: LedgerMirror, peers: Peers, name: str) -> None:
     """Run on the verifier `name` until cancelled."""
-    index = list(get_verifier_addresses(peers.cluster)).index(name)
+    index = get_verifier_index(name)
 
     async def announce_to_coordinator(coordinator: str) -> None:
         while True:

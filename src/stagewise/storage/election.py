@@ -40,7 +40,7 @@ from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.machines import Membership, update_locations
 from stagewise.storage.membership import request_mirror_status
 from stagewise.storage.mirror import STALE_EPOCH_CODE
-from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
+from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved, list_members
 from stagewise.storage.receipts import (
     PRESENTATION_LIFETIME_SECONDS,
     is_other_restore,
@@ -49,7 +49,12 @@ from stagewise.storage.receipts import (
 from stagewise.storage.unused_epoch import draw_unused_epoch
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers, get_verifier_addresses, select_members
+from stagewise.transport.peers import (
+    Peers,
+    get_verifier_addresses,
+    get_verifier_index,
+    select_members,
+)
 
 REQUEST_TIMEOUT_FACTOR = 5
 """The timeout of a request, in units of `failover_seconds`. It is long for overloaded machines."""
@@ -409,8 +414,9 @@ class Election:
     ) -> tuple[dict[str, MirrorStatus], dict[str, str]]:
         """Return the replies, and the error for every other mirror. `names` defaults to all."""
         statuses: dict[str, MirrorStatus] = {}
-        self._peers.add_verifiers(self._chain.list_memberships()[-1].verifiers)
-        names = names or self._get_quorums()[-1].names
+        for membership in self._chain.list_memberships():
+            self._peers.add_verifiers(membership.verifiers)
+        names = names or list_members(self._get_quorums())
         errors = dict.fromkeys(names, "no reply")
         refusing_names: list[str] = []
         loop = asyncio.get_running_loop()
@@ -503,10 +509,10 @@ class Election:
             return
         addresses = max([self._cluster.verifiers, *(item.verifiers for item in announced)], key=len)
         self._peers.add_verifiers(addresses)
-        member_count = len(self._get_quorums()[-1].names)
-        for name in list(get_verifier_addresses(self._peers.cluster))[
-            member_count : len(addresses)
-        ]:
+        members = select_members(self._cluster, self._chain.list_memberships()[-1].verifiers)
+        for name in get_verifier_addresses(self._peers.cluster):
+            if not len(members.verifiers) <= get_verifier_index(name) < len(addresses):
+                continue
             try:
                 status = await request_mirror_status(self._peers, name)
             except (OSError, RequestError):

@@ -16,6 +16,7 @@ from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.protocol.trusted import Capacity
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.transport.peers import get_verifier_addresses
 
 PROCESS_BYTES = 400_000_000
 """An interpreter with PyTorch loaded."""
@@ -188,8 +189,10 @@ def estimate_rebuild_bytes(config: RunConfig, stage_index: int) -> int:
 
 
 def list_default_holders(config: RunConfig) -> list[set[int]]:
-    """Return by stage the indices of the verifiers that store it while all are healthy."""
-    hosts = [address.rpartition(":")[0] for address in config.cluster.verifiers]
+    """Return by stage the members that store it while all are healthy, as indices among them."""
+    hosts = [
+        address.rpartition(":")[0] for address in get_verifier_addresses(config.cluster).values()
+    ]
     holders = []
     for stage_index in range(config.model.stage_count):
         owner, *others = ((stage_index + offset) % len(hosts) for offset in range(len(hosts)))

@@ -11,7 +11,7 @@ etcd are further copies, so either may be empty, old or damaged at any start.
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -53,7 +53,7 @@ from stagewise.storage.settings import check_file_settings
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.storage.witnesses import Witnesses
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers, select_members
+from stagewise.transport.peers import Peers, merge_members, remove_verifiers, select_members
 
 POLL_FACTOR = 0.125
 """The mean interval of a standby's polls, in units of `failover_seconds`."""
@@ -97,8 +97,8 @@ class Ledger:
         self._election_stall_cause: str | None = None
         self._election_error: ElectionBlockedError | None = None
         self._next_members: tuple[str, ...] = ()
-        self._addition_epoch = 0
-        """The epoch that `add_verifiers` ended for `_next_members`."""
+        self._change_epoch = 0
+        """The epoch that was ended for `_next_members`."""
         self._next_locations: dict[str, NodeLocation] = {}
         self._genesis: Genesis | None = None
         self._reported_position: LedgerPosition | None = None
@@ -220,10 +220,17 @@ class Ledger:
         """
         addition = await find_new_members(self._host, self._peers, self.state.verifiers, verifiers)
         if len(addition.members) > len(self.state.verifiers) and self._replicator is not None:
-            self._next_members, self._next_locations = addition.members, addition.locations
-            self._addition_epoch = self._chain.last_epoch
-            self._replicator.stop(LeadershipLostError("the next epoch adds verifiers"))
+            self._next_locations = addition.locations
+            self._change_members(addition.members)
         return addition.refusal
+
+    def remove_verifiers(self, names: Collection[str]) -> None:
+        """End this epoch, so that the next one lacks `names`. Raises `LeadershipLostError`."""
+        self._change_members(remove_verifiers(self.state.verifiers, names))
+
+    def _change_members(self, members: tuple[str, ...]) -> None:
+        self._get_replicator().stop(LeadershipLostError("the next epoch changes the verifiers"))
+        self._next_members, self._change_epoch = members, self._chain.last_epoch
 
     async def check_reported_position(self, position: LedgerPosition) -> bool:
         """Return whether the log has `position`, which the operator has seen. If not, step down."""
@@ -250,11 +257,11 @@ class Ledger:
             await asyncio.sleep(self._config.cluster.failover_seconds)
 
     async def _begin_epoch(self, election: ElectionResult) -> None:
-        if self._chain.last_epoch > self._addition_epoch:
-            self._next_members = ()  # Another leader has reported that no addition is pending.
+        if self._chain.last_epoch > self._change_epoch:
+            self._next_members = ()  # Another leader has reported that no change is pending.
         cluster, memberships = self._config.cluster, self._chain.list_memberships()
         members = select_members(
-            cluster, max(memberships[-1].verifiers, self._next_members, key=len)
+            cluster, merge_members(memberships[-1].verifiers, self._next_members)
         )
         locations = update_locations(memberships[-1], members, election.locations)
         topology = Topology(

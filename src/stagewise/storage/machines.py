@@ -69,11 +69,12 @@ def update_locations(
     with a new host has left its machine. A move by DNS looks like a reboot, so IDs that a silent
     verifier has taken never turn a run on several machines into a run on one.
     """
-    names = list(get_verifier_addresses(cluster))
-    inferred = list(map(infer_location, cluster.verifiers))
-    previous_inferred = [*map(infer_location, previous.verifiers)]
-    previous_inferred += inferred[len(previous_inferred) :]
-    recorded = [*previous.topology.locations, *inferred[len(previous.topology.locations) :]]
+    addresses = get_verifier_addresses(cluster)
+    names, inferred = list(addresses), list(map(infer_location, addresses.values()))
+    earlier = get_verifier_addresses(replace(cluster, verifiers=previous.verifiers))
+    previous_inferred = [infer_location((addresses | earlier)[name]) for name in names]
+    stored = dict(zip(earlier, previous.topology.locations, strict=False))
+    recorded = list(map(stored.get, names, inferred))
     groups = {
         name: group
         for index, (name, group) in enumerate(zip(names, group_by_machine(recorded), strict=True))

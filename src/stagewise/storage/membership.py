@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from stagewise.config import REMOVED_ADDRESS
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import GetMirrorStatus, MirrorStatus
 from stagewise.protocol.topology import NodeLocation
@@ -36,8 +37,11 @@ async def find_new_members(
     if refusal := await _find_address_conflict(host, peers, verifiers):
         return Addition(members, {}, refusal)
     locations: dict[str, NodeLocation] = {}
-    candidates = list(get_verifier_addresses(peers.cluster).items())[len(members) : len(verifiers)]
-    for name, address in candidates:
+    for index in range(len(members), len(verifiers)):
+        name, address = f"verifier-{index}", peers.cluster.verifiers[index]
+        if REMOVED_ADDRESS in (address, verifiers[index]):  # It was withdrawn before it joined.
+            members = (*members, REMOVED_ADDRESS)
+            continue
         try:
             status = await request_mirror_status(peers, name)
         except (OSError, RequestError) as error:
@@ -54,7 +58,7 @@ async def _find_address_conflict(host: Host, peers: Peers, verifiers: Sequence[s
     requested = replace(peers.cluster, verifiers=tuple(verifiers))
     own_addresses = get_verifier_addresses(peers.cluster)
     for name, address in get_verifier_addresses(requested).items():
-        if address == own_addresses[name]:
+        if address == own_addresses.get(name, address):
             continue
         with closing(Peers(host, requested)) as requested_peers:
             if not await _is_same_process(name, peers, requested_peers):

@@ -43,9 +43,10 @@ class Quorum:
     """The quorum rules of one cluster. Each `replies` is a result of `select_replies`."""
 
     def __init__(self, cluster: ClusterConfig, locations: Sequence[NodeLocation] = ()) -> None:
-        self.names = list(get_verifier_addresses(cluster))
+        addresses = get_verifier_addresses(cluster)
+        self.names = list(addresses)
         self.majority = len(self.names) // 2 + 1
-        locations = locations or list(map(infer_location, cluster.verifiers))
+        locations = locations or list(map(infer_location, addresses.values()))
         self.locations = dict(zip(self.names, locations, strict=True))
         self.machines = {
             name: self.names[group]
@@ -143,6 +144,11 @@ def create_quorums(cluster: ClusterConfig, memberships: Iterable[Membership]) ->
         (select_members(cluster, item.verifiers), item.topology.locations) for item in memberships
     ]
     return [Quorum(*key) for key in reversed(dict.fromkeys(reversed(keys)))]
+
+
+def list_members(quorums: Iterable[Quorum]) -> list[str]:
+    """Return the verifiers that are in one of `quorums`."""
+    return list(dict.fromkeys(name for quorum in quorums for name in quorum.names))
 
 
 def has_moved(quorums: Iterable[Quorum], name: str, location: NodeLocation | None) -> bool:

@@ -34,6 +34,7 @@ from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.errors import RecordError
 from stagewise.storage.ledger_contents import LedgerContents
 from stagewise.storage.settings import validate_settings
+from stagewise.transport.peers import merge_members
 
 
 def validate_record(state: LedgerContents, record: Record) -> None:
@@ -47,8 +48,8 @@ def validate_record(state: LedgerContents, record: Record) -> None:
             _validate_refusal(state, record)
         case Epoch() if record.epoch <= state.epoch:
             raise RecordError(f"epoch {record.epoch} is stale: the ledger is at {state.epoch}")
-        case Epoch() if len(record.verifiers) < len(state.verifiers):
-            raise RecordError(f"epoch {record.epoch} removes one of {state.verifiers}")
+        case Epoch() if merge_members(record.verifiers, state.verifiers) != record.verifiers:
+            raise RecordError(f"epoch {record.epoch} omits or restores one of {state.verifiers}")
         case Initialization():
             _validate_initialization(state, record)
         case SnapshotAdoption():

@@ -31,7 +31,7 @@ from stagewise.storage.entry import Entry, create_entry
 from stagewise.storage.errors import LeadershipLostError, RecordError, StorageError
 from stagewise.storage.log import MAX_BATCH_BYTES, Log
 from stagewise.storage.mirror import STALE_EPOCH_CODE
-from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
+from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved, list_members
 from stagewise.storage.receipts import lacks_position
 from stagewise.storage.record_rules import validate_record
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
@@ -107,9 +107,9 @@ class Replicator:
         self._chain = chain
         self._local_log = local_log
         self._shared_log = shared_log
-        self._epoch = election.epoch
+        self._epoch, self._first_index = election.epoch, chain.length
         self._quorums = quorums
-        self._elector_count = len(create_quorums(cluster, chain.list_memberships())[-1].names)
+        self._elector_names = set(list_members(create_quorums(cluster, chain.list_memberships())))
         """Added verifiers elect no newer leader by themselves until their `Epoch` is confirmed."""
         self._witnesses = witnesses
         self._location_hash = witnesses.location.compute_hash()
@@ -128,7 +128,10 @@ class Replicator:
         self._work_available = asyncio.Event()
         self._reply_received = asyncio.Event()
         self._tasks: dict[asyncio.Task, None] = {}
-        locations = quorums[-1].locations
+        locations = {name: item for quorum in quorums for name, item in quorum.locations.items()}
+        for removed in (locations.keys() - quorums[-1].names) & election.locations.keys():
+            locations[removed] = election.locations[removed]
+        self._locations = locations
         moved_names = [name for name in locations if has_moved(quorums, name, locations[name])]
         self._followers = [
             _Follower(
@@ -139,7 +142,7 @@ class Replicator:
                 is_accepted=mirror_name in election.incarnations and mirror_name not in moved_names,
                 min_peer_length=chain.length + 1 if mirror_name in moved_names else 0,
             )
-            for mirror_name in quorums[-1].names
+            for mirror_name in list_members(quorums)
         ]
         for follower in self._followers:
             self._start_task(self._run_follower(follower))
@@ -285,16 +288,16 @@ class Replicator:
         while not self._has_majority(lambda item: item.has_entry(entry.index)):
             await self._reply_received.wait()
         del self._quorums[:-1]
-        self._elector_count = len(self._followers)
+        self._elector_names = set(self._quorums[-1].names)
         await self._chain.confirm_durably(entry.index + 1)
         _notify_waiters(self._work_available)
         await self._chain.save_confirmation()
 
     def _get_members(self, quorum: Quorum) -> list[_Follower]:
-        return self._followers[: len(quorum.names)]
+        return [follower for follower in self._followers if follower.name in quorum.locations]
 
     def _get_electing_quorums(self) -> list[Quorum]:
-        return [quorum for quorum in self._quorums if len(quorum.names) <= self._elector_count]
+        return [quorum for quorum in self._quorums if self._elector_names.issuperset(quorum.names)]
 
     def _has_majority(self, condition: Callable[[_Follower], bool]) -> bool:
         names = {follower.name for follower in self._followers if condition(follower)}
@@ -384,8 +387,15 @@ class Replicator:
             if not self._has_majority(has_replied):
                 raise LeadershipLostError(self.get_stall_cause())
 
+    def _is_released(self, follower: _Follower) -> bool:
+        """Return whether a removed verifier is silent, or knows that its removal is confirmed."""
+        if any(follower.name in quorum.locations for quorum in self._quorums):
+            return False
+        known_length = min(follower.sent_confirmed_length, follower.matched_length)
+        return follower.error is not None or known_length > self._first_index
+
     async def _run_follower(self, follower: _Follower) -> None:
-        while True:
+        while not self._is_released(follower):
             request, round_number = await self._create_request(follower), self._round
             request_time = self._loop.time()
             try:
@@ -462,7 +472,7 @@ class Replicator:
         _notify_waiters(self._reply_received)
 
     def _check_location(self, name: str, location: NodeLocation | None) -> None:
-        if location is not None and location != self._quorums[-1].locations[name]:
+        if location is not None and location != self._locations[name]:
             self.new_locations[name] = location
             raise LeadershipLostError(f"the next epoch records that {name} has rebooted or moved")
 

@@ -2,11 +2,11 @@
 
 import asyncio
 import functools
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from stagewise.config import ClusterConfig
+from stagewise.config import REMOVED_ADDRESS, ClusterConfig
 from stagewise.protocol.base import Message
 from stagewise.transport.connection import Connection, Reply
 from stagewise.transport.host import Host
@@ -28,7 +28,28 @@ def get_coordinator_addresses(cluster: ClusterConfig) -> dict[str, str]:
 
 
 def get_verifier_addresses(cluster: ClusterConfig) -> dict[str, str]:
-    return {f"verifier-{index}": address for index, address in enumerate(cluster.verifiers)}
+    """Omits the removed verifiers."""
+    return {
+        f"verifier-{index}": address
+        for index, address in enumerate(cluster.verifiers)
+        if address != REMOVED_ADDRESS
+    }
+
+
+def get_verifier_index(name: str) -> int:
+    return int(name.removeprefix("verifier-"))
+
+
+def list_removed_verifiers(verifiers: Sequence[str]) -> list[str]:
+    return [f"verifier-{index}" for index, item in enumerate(verifiers) if item == REMOVED_ADDRESS]
+
+
+def remove_verifiers(verifiers: Sequence[str], names: Collection[str]) -> tuple[str, ...]:
+    """Return the addresses without those of `names`. No other verifier changes its name."""
+    return tuple(
+        REMOVED_ADDRESS if f"verifier-{index}" in names else address
+        for index, address in enumerate(verifiers)
+    )
 
 
 def get_relay_addresses(cluster: ClusterConfig) -> dict[str, str]:
@@ -42,8 +63,14 @@ def extend_cluster(cluster: ClusterConfig, verifiers: Sequence[str]) -> ClusterC
 
 def select_members(cluster: ClusterConfig, members: Sequence[str]) -> ClusterConfig:
     """Return `cluster` with exactly the verifiers of an `Epoch`, if that names any."""
-    verifiers = extend_cluster(cluster, members).verifiers
-    return replace(cluster, verifiers=verifiers[: len(members) or None])
+    pairs = zip(extend_cluster(cluster, members).verifiers, members, strict=False)
+    verifiers = tuple(member if REMOVED_ADDRESS in (own, member) else own for own, member in pairs)
+    return replace(cluster, verifiers=verifiers or cluster.verifiers)
+
+
+def merge_members(first: Sequence[str], second: Sequence[str]) -> tuple[str, ...]:
+    """Return the addresses of `first`, with the additions and the removals of `second`."""
+    return remove_verifiers((*first, *second[len(first) :]), list_removed_verifiers(second))
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -70,13 +97,17 @@ class Peers:
         self._is_closed = False
 
     def add_verifiers(self, verifiers: Sequence[str]) -> None:
-        """Learn the addresses at the indices that the run file lacks."""
-        cluster = extend_cluster(self._file_cluster, verifiers)
-        cluster = extend_cluster(cluster, self.cluster.verifiers)
+        """Learn the addresses that the run file lacks.
+
+        A removed verifier leaves `cluster`, but can still be called for the `Epoch` that removes it.
+        """
+        cluster = select_members(self._file_cluster, verifiers)
+        for others in (self._file_cluster, self.cluster):
+            cluster = extend_cluster(cluster, others.verifiers)
         if cluster == self.cluster:
             return
         previous_addresses = self._addresses
-        self.cluster, self._addresses = cluster, get_node_addresses(cluster)
+        self.cluster, self._addresses = cluster, previous_addresses | get_node_addresses(cluster)
         for name, address in previous_addresses.items():
             if address != self._addresses[name]:
                 self.disconnect(name)

@@ -55,7 +55,12 @@ from stagewise.storage.successors import SuccessorGuard
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import Credentials
-from stagewise.transport.peers import Peers, get_node_addresses, get_verifier_addresses
+from stagewise.transport.peers import (
+    Peers,
+    get_node_addresses,
+    get_verifier_addresses,
+    list_removed_verifiers,
+)
 from stagewise.verifier.admission import Admissions
 from stagewise.verifier.attempt.flow import Sender
 from stagewise.verifier.durability import STORAGE_ERRORS
@@ -83,6 +88,10 @@ FAULT_TIMEOUT_COUNT = 5
 SCRUB_SECONDS = 600.0
 
 
+class _RemovedError(Exception):
+    """Ends all tasks of a verifier that the ledger has removed."""
+
+
 async def run_verifier(
     host: Host,
     config: RunConfig,
@@ -94,7 +103,7 @@ async def run_verifier(
     limits: ResourceLimits = NO_LIMITS,
     location: NodeLocation | None = None,
 ) -> None:
-    """Run until cancelled. `listen_address` defaults to the address in `config.cluster`."""
+    """Run until cancelled or removed. `listen_address` defaults to that in `config.cluster`."""
     verifier = Verifier(host, config, name, credentials, local_log, limits, location)
     await verifier.run(listen_address or get_node_addresses(config.cluster)[name])
 
@@ -149,6 +158,7 @@ class Verifier:
         listener = await self._host.network.listen(address, self._accept_connection)
         try:
             async with self._group:
+                self._group.create_task(self._detect_removal())
                 self._group.create_task(run_with_restarts(self._scrub_disk))
                 self._group.create_task(
                     run_with_restarts(self._successors.run, self._lacks_disk_space)
@@ -169,10 +179,17 @@ class Verifier:
                 )
                 self._group.create_task(run_with_restarts(self._fetch_missing_blobs))
                 await run_with_restarts(self._monitor_resources)
+        except* _RemovedError:
+            logger.warning("%s was removed from the run. Its directory can be deleted.", self._name)
         finally:
             self._mirror.on_change = lambda: None
             listener.close()
             self._peers.close()
+
+    async def _detect_removal(self) -> None:
+        while self._name not in list_removed_verifiers(self._mirror.state.verifiers):
+            await self._mirror.wait_for_length(self._mirror.state.length + 1)
+        raise _RemovedError
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name is None:

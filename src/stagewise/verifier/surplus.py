@@ -8,6 +8,7 @@ from stagewise.storage.blobs import BlobStore
 from stagewise.storage.footprint import list_default_holders
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
+from stagewise.transport.peers import get_verifier_addresses
 from stagewise.verifier.durability import STORAGE_ERRORS
 
 SURPLUS_CHECK_SECONDS = 2.0
@@ -45,5 +46,6 @@ async def _delete_stage_copies(
 def _is_kept(name: str, ledger: LedgerState, stage_index: int) -> bool:
     """A stage returns to its default holders."""
     config = RunConfig(model=ledger.model, cluster=ClusterConfig(verifiers=ledger.verifiers))
-    defaults = [f"verifier-{index}" for index in list_default_holders(config)[stage_index]]
+    names = list(get_verifier_addresses(config.cluster))
+    defaults = [names[index] for index in list_default_holders(config)[stage_index]]
     return name in (*ledger.placements[stage_index].holders, *defaults)
