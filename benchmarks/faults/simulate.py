@@ -18,6 +18,7 @@ import torch
 from stagewise.testing.simulator.collusion import CollusionSimulation
 from stagewise.testing.simulator.ledger_scenarios import HungLedgerSimulation, SharedHostSimulation
 from stagewise.testing.simulator.loop import get_current_process
+from stagewise.testing.simulator.maintenance_scenarios import RemovalSimulation, RotationSimulation
 from stagewise.testing.simulator.operations_scenarios import (
     HungDiskSimulation,
     RestoreSimulation,
@@ -40,6 +41,8 @@ SCENARIOS = {
     "relays": RelaySimulation,
     "relay-loss": RelayLossSimulation,
     "restore": RestoreSimulation,
+    "removal": RemovalSimulation,
+    "rotation": RotationSimulation,
 }
 PROGRESS_SEED_COUNT = 50
 

@@ -359,9 +359,10 @@ def _print_requirements(config: RunConfig) -> None:
     table = Table("each", "memory", "disk", "sent a step", "received a step", box=None)
     for role, needs in estimate_requirements(config, worker_count).items():
         table.add_row(role, *(format_bytes(round(size)) if size else "-" for size in needs))
+    verifier_count = len(get_verifier_addresses(config.cluster))
     click.echo(
-        f"Estimated needs of {config.model.stage_count} stages on "
-        f"{len(get_verifier_addresses(config.cluster))} verifiers, with {worker_count} workers a stage:"
+        f"Estimated needs of {config.model.stage_count} stages on {verifier_count} verifiers, "
+        f"with {worker_count} workers a stage:"
     )
     create_console().print(table)
     click.echo("A verifier that takes over a lost one's stages needs room for those as well.")

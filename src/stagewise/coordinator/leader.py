@@ -202,9 +202,9 @@ class Leader:
         quorum = Quorum(self._config.cluster, state.topology.locations)
         if len(healthy) < 2 or not quorum.can_confirm(healthy):
             raise RecordError(
-                f"without {', '.join(names)}, the healthy verifiers ({', '.join(healthy) or 'none'})"
-                f" are no quorum: at least {max(quorum.majority, 2)} on two machines. Start or add "
-                "verifiers first, or remove fewer at a time."
+                f"without {', '.join(names)}, only {len(healthy)} verifiers are healthy, and the "
+                f"change needs {max(quorum.majority, 2)} on two machines. Start or add verifiers "
+                "first, or remove fewer at a time."
             )
         if not self._can_exclude(names):
             raise RecordError(

@@ -99,7 +99,7 @@ class Peers:
     def add_verifiers(self, verifiers: Sequence[str]) -> None:
         """Learn the addresses that the run file lacks.
 
-        A removed verifier leaves `cluster`, but can still be called for the `Epoch` that removes it.
+        A removed verifier leaves `cluster`, but can still be called to confirm its removal.
         """
         cluster = select_members(self._file_cluster, verifiers)
         for others in (self._file_cluster, self.cluster):

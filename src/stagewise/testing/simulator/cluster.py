@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 
 from stagewise.adversaries.attacker import Attacker
@@ -17,8 +17,8 @@ from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import Genesis, Record
-from stagewise.protocol.status import Applied, EvictWorker, GetStatus, RunStatus
 from stagewise.relay.node import run_relay
+from stagewise.protocol.status import Applied, EvictWorker, GetStatus, RemoveVerifiers, RunStatus
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
@@ -31,7 +31,7 @@ from stagewise.testing.simulator.machine import FakeHost, Machine
 from stagewise.testing.simulator.network import FakeNetwork
 from stagewise.testing.simulator.scenario import Scenario
 from stagewise.transport.authority import Authority
-from stagewise.transport.identity import SECRET_BYTES, WorkerKey
+from stagewise.transport.identity import SECRET_BYTES, Credentials, WorkerKey
 from stagewise.transport.invitation import Invitation, create_invitation
 from stagewise.transport.peers import Peers, get_node_addresses, parse_address
 from stagewise.verifier.node import run_verifier
@@ -40,7 +40,11 @@ from stagewise.worker.errors import EvictedError, WorkerError
 from stagewise.worker.node import run_worker
 
 _REJOIN_SECONDS = 3.0
-_REPLY_TYPES: dict[type[Message], type[Message]] = {EvictWorker: Done, GetStatus: RunStatus}
+_REPLY_TYPES: dict[type[Message], type[Message]] = {
+    EvictWorker: Done,
+    RemoveVerifiers: Done,
+    GetStatus: RunStatus,
+}
 
 
 class Cluster:
@@ -56,7 +60,10 @@ class Cluster:
         self.events: list[Event] = []
         self._sampler = sampler
         self._exchange = Exchange({})
-        self.authority = Authority.create(network.world.random.randbytes(SECRET_BYTES))
+        authority = Authority.create(network.world.random.randbytes(SECRET_BYTES))
+        self.authorities = [authority]
+        self.generations = Counter[str]()
+        """The index into `authorities` that a trusted node or the operator has at its next start."""
         self._stored_entries: set[bytes] = set()
         self._nodes: dict[str, Coordinator] = {}
         self.coordinators = [
@@ -84,13 +91,15 @@ class Cluster:
         """By trusted node. Nodes with one host have separate fake disks, which count as one."""
         self.file_configs = {machine.name: config for machine in self.trusted_machines}
         """The run file that each node reads at its next start."""
+        self.removed_machines: list[Machine] = []
+        """Former verifiers. They are in no other list."""
         self._operator_request: Message | None = None
         self.workers = [machine for machines in self.stage_workers for machine in machines]
         self.machines = [*self.trusted_machines, *self.relays, *self.workers]
         self.operator = Machine(
             network, "operator", True, functools.partial(self._run_operator, scenario)
         )
-        genesis = create_entry(0, 0, "", Genesis(self.authority.run_id, config.model))
+        genesis = create_entry(0, 0, "", Genesis(authority.run_id, config.model))
         self.coordinators[0].disk.restore_image(DiskImage(log=LogImage((genesis.data,))))
 
     def get_statuses(self) -> list[RunStatus]:
@@ -130,6 +139,7 @@ class Cluster:
                             self.on_record(index, parse_entries(index, [data])[0].decode_record())
                             self._stored_entries.add(data)
 
+        self._install_credentials(host)
         host.local_log.on_write = report_stored_records
         name = host.process.name
         shared_log = FakeSharedLog(self.etcd, host.process) if self.etcd else None
@@ -141,9 +151,7 @@ class Cluster:
 
     async def _run_verifier(self, host: FakeHost) -> None:
         self._record_messages(host.process)
-        credentials = self.authority.issue_credentials(
-            host.process.name, self.config.model.stage_count
-        )
+        credentials = self._install_credentials(host)
         await run_verifier(
             host,
             self.file_configs[host.process.name],
@@ -153,7 +161,13 @@ class Cluster:
         )
 
     async def _run_relay(self, host: FakeHost) -> None:
+        self._install_credentials(host)
         await run_relay(host, self.config, host.process.name)
+
+    def _install_credentials(self, host: FakeHost) -> Credentials:
+        authorities = self.authorities[self.generations[host.process.name] :: -1]
+        host.network.authorities = tuple(authority.certificate for authority in authorities)
+        return authorities[0].issue_credentials(host.process.name, self.config.model.stage_count)
 
     def _record_messages(self, process: Process) -> None:
         recorder = MessageRecorder(process.name, self.events.append)
@@ -167,6 +181,7 @@ class Cluster:
             with contextlib.suppress(ConnectionError, RequestError):
                 await peers.call(coordinator.name, request, reply_type)
 
+        self._install_credentials(host)
         peers = Peers(host, self.config.cluster)
         if request := self._operator_request or self._create_eviction_request(scenario):
             await asyncio.gather(*(call_coordinator(item, request) for item in self.coordinators))
@@ -185,7 +200,9 @@ class Cluster:
             scenario.attacks.get((stage_index, slot)),
         )
         pinned_stage = stage_index if self.config.local.pin_workers or attack else None
-        invitation = create_invitation(self.authority, self.config.cluster, pinned_stage, name)
+        invitation = create_invitation(
+            self.authorities[-1], self.config.cluster, pinned_stage, name
+        )
         key = WorkerKey(self.network.world.random.randbytes(SECRET_BYTES))
         receipts = deque([b""], maxlen=1)
         if attack is not None:
@@ -193,6 +210,7 @@ class Cluster:
 
         async def run_node(host: FakeHost) -> None:
             self._record_messages(host.process)
+            host.network.trust_authority(invitation.authority_certificate)
             await _run_worker(attack, self._exchange, invitation, key, receipts, host)
 
         return Machine(self.network, name, False, run_node)

@@ -18,7 +18,7 @@ from stagewise.verifier.resources import DISK_PROBE_SIZE
 logger = logging.getLogger(__name__)
 
 
-class _EpisodeSimulation(Simulation):
+class EpisodeSimulation(Simulation):
     """Requires commits before and after each `run_episode`."""
 
     async def run_episode(self) -> None:
@@ -34,7 +34,7 @@ class _EpisodeSimulation(Simulation):
         await self.require_commits(2)
 
 
-class _VerifierFaultSimulation(_EpisodeSimulation):
+class _VerifierFaultSimulation(EpisodeSimulation):
     """A verifier that answers polls and cannot serve is replaced, or the run reports a stall."""
 
     def impair_verifier(self, machine: Machine) -> Heal:
@@ -83,7 +83,7 @@ class WorkerLinkSimulation(_VerifierFaultSimulation):
         return functools.partial(self.cluster.network.blocked_routes.subtract, routes)
 
 
-class TurnoverSimulation(_EpisodeSimulation):
+class TurnoverSimulation(EpisodeSimulation):
     """Newcomers replace some or all honest workers of a stage, during other faults."""
 
     async def run_episode(self) -> None:
@@ -104,7 +104,7 @@ class TurnoverSimulation(_EpisodeSimulation):
         await self._overlap_faults()
 
 
-class TightDiskSimulation(_EpisodeSimulation):
+class TightDiskSimulation(EpisodeSimulation):
     """Verifiers restart and stages move, on disks with 1 to 2 times the estimated space."""
 
     async def run_episodes(self) -> None:
@@ -135,7 +135,7 @@ class TightDiskSimulation(_EpisodeSimulation):
             await self._hold_faults(generator.choice([0.3, 5.0]))
 
 
-class RestoreSimulation(_EpisodeSimulation):
+class RestoreSimulation(EpisodeSimulation):
     """All trusted nodes start again from a backup, while the workers keep running."""
 
     async def run_episode(self) -> None:

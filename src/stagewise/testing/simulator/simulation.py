@@ -100,9 +100,9 @@ class Simulation:
                     patches.enter_context(mock.patch(name, value))
                 self.world.loop.run_simulation(self.run_episodes())
         finally:
-            processes = [
-                machine.process for machine in (*self.cluster.machines, self.cluster.operator)
-            ]
+            cluster = self.cluster
+            machines = (*cluster.machines, *cluster.removed_machines, cluster.operator)
+            processes = [machine.process for machine in machines]
             self.world.loop.shut_down([process for process in processes if process is not None])
         self._counts["seconds"] = round(self.world.loop.now)
         return SimulationResult(self._trace.hexdigest(), self._counts)
