@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
-from msgspec.structs import replace
 from rich.filesize import decimal as format_bytes
 from rich.table import Table
 
@@ -18,7 +17,7 @@ from stagewise.cli.options import (
     outdated_option,
     override_option,
 )
-from stagewise.config import REMOVED_ADDRESS, DataConfig, RunConfig
+from stagewise.config import REMOVED_ADDRESS, RunConfig
 from stagewise.deployment.arguments import (
     has_argument_history,
     resolve_arguments,
@@ -30,19 +29,28 @@ from stagewise.deployment.checkpoint_metadata import (
     replace_checkpoint,
     store_checkpoint_metadata,
 )
+from stagewise.deployment.derived_run import (
+    DerivedRun,
+    export_initial_weights,
+    list_required_overrides,
+    select_reader,
+)
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import read_data_version
-from stagewise.deployment.launch_settings import list_quorum_overrides, restore_quorum
-from stagewise.deployment.lineage import INITIAL_WEIGHTS_NAME, Lineage, read_lineage, store_lineage
+from stagewise.deployment.launch_settings import list_quorum_overrides
+from stagewise.deployment.lineage import INITIAL_WEIGHTS_NAME, read_lineage, store_lineage
+from stagewise.deployment.predecessor import delete_predecessor, read_predecessor
 from stagewise.deployment.provisioning import provision_bundles
-from stagewise.deployment.quorum_read import open_ledger, read_current_state
+from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.deployment.run_file import list_explicit_keys, load_config
-from stagewise.deployment.run_update import prepare_update, replace_history
+from stagewise.deployment.run_file import list_explicit_keys, load_config, read_explicit_values
+from stagewise.deployment.run_update import prepare_update
 from stagewise.deployment.settings import format_value
+from stagewise.deployment.succession import begin_succession, check_stage_count, complete_succession
 from stagewise.detection.auditor_count import describe_collusion_risk
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
 from stagewise.protocol.settings import flatten_config
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import (
     get_verifier_addresses,
     list_removed_verifiers,
@@ -112,6 +120,22 @@ Next:
     type=click.IntRange(min=1),
     help="A step count that --from-run retains. Default: its last committed step.",
 )
+@click.option(
+    "--keep-workers",
+    "keeps_workers",
+    is_flag=True,
+    help="End --from-run, and take over its workers with their strikes, evictions and credit.",
+)
+@click.option(
+    "--workers-from",
+    type=EXISTING_DIRECTORY,
+    help="Like --keep-workers, for a later phase than the one that supplies the weights.",
+)
+@click.option(
+    "--tokenizer",
+    "tokenizer_name",
+    help="With --from-run: its tokenizer with added tokens, for a larger model.vocabulary_size.",
+)
 @outdated_option
 def command(
     directory_argument: Path | None,
@@ -121,6 +145,9 @@ def command(
     overrides: tuple[str, ...],
     from_run: Path | None,
     from_step: int | None,
+    keeps_workers: bool,
+    workers_from: Path | None,
+    tokenizer_name: str | None,
     allows_outdated: bool,
     added_verifiers: tuple[str, ...],
     removed_verifiers: tuple[str, ...],
@@ -136,22 +163,45 @@ def command(
     directory = directory_argument or directory_option
     if directory is None:
         raise click.UsageError("Missing argument 'DIR'.")
-    if from_step and not from_run:
-        raise click.UsageError("--from-step needs --from-run.")
+    dependent_options = {
+        "--from-step": from_step,
+        "--keep-workers": keeps_workers,
+        "--workers-from": workers_from,
+        "--tokenizer": tokenizer_name,
+    }
+    for option, value in dependent_options.items():
+        if value and not from_run:
+            raise click.UsageError(f"{option} needs --from-run.")
     run_directory = RunDirectory(directory)
+    workers_from = workers_from or (from_run if keeps_workers else None)
     if run_directory.has_ledger() and not run_directory.bundles_directory.exists():
         raise DeploymentError(f"{directory} holds a run that has started. Use a new directory.")
     base = _read_base_config(run_directory)
     is_started = has_started(run_directory)
     has_history = is_started or has_argument_history(run_directory)
-    lineage = None
+    derived = None
+    if base and workers_from and _is_repeated_succession(run_directory, workers_from):
+        click.echo(f"{directory} keeps the weights that an earlier command exported.")
+        required = list_required_overrides(str(base.model.checkpoint), base.training.seed)
+        from_run, overrides = None, (*required, *overrides)
     for key, arguments in hosts.items():
         if arguments:
             overrides += (_format_addresses(key, arguments),)
     if from_run:
-        base, required, lineage = _export_initial_weights(
-            RunDirectory(from_run), from_step, run_directory, allows_outdated
+        checkpoint = _claim_checkpoint_path(run_directory)
+        if workers_from:
+            begin_succession(RunDirectory(workers_from), run_directory, allows_outdated)
+        requested = read_explicit_values(run_directory.run_file if base else None, ())
+        requested |= read_explicit_values(run_file, overrides)
+        derived = export_initial_weights(
+            RunDirectory(from_run),
+            from_step,
+            checkpoint,
+            requested,
+            tokenizer_name,
+            allows_outdated,
         )
+        base, required = derived.config, derived.overrides
         overrides = (*required, *overrides)
         if run_directory.run_file.exists():
             base = load_config(run_directory.run_file, overrides=required, base=base)
@@ -173,7 +223,7 @@ def command(
     if base and from_run and config.model.checkpoint != base.model.checkpoint:
         raise click.UsageError("--from-run sets model.checkpoint.")
     if base and from_run and "data.reader_version" not in list_explicit_keys(run_file, overrides):
-        config = _select_reader(base, config)
+        config = select_reader(base, config)
     if added_verifiers:
         names = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
         added = _complete_addresses(names, FIRST_PORTS["verifiers"])
@@ -190,10 +240,13 @@ def command(
         )
         config = load_config(overrides=[override], base=config, is_started=is_started)
     config = prepare_update(run_directory, config)
+    predecessor = None if has_started(run_directory) else read_predecessor(run_directory)
+    if predecessor:
+        check_stage_count(predecessor, config)
     metadata_location = find_checkpoint_metadata(run_directory, config)
     if config.model.checkpoint and not is_started:
         check_checkpoint_weights(config.model)
-    lineage = lineage or read_lineage(run_directory, config)
+    lineage = derived.lineage if derived else read_lineage(run_directory, config)
     previous = _read_provisioned_config(run_directory, base) if is_started and base else None
     is_new_data = previous is None or previous.data.revision != config.data.revision
     data_config = replace_checkpoint(config, metadata_location)
@@ -206,6 +259,8 @@ def command(
         with open_ledger(_get_provisioned_directory(run_directory), accepts_backup=True) as ledger:
             if ledger.state.data:
                 sampler.follow_periods(ledger.state.plan_data_periods(sampler.version))
+    if derived:  # Once the credentials exist, no command derives it again.
+        store_lineage(run_directory, lineage)
     run_id = provision_bundles(run_directory, config).run_id
     store_lineage(run_directory, lineage)
     resolved.store_history(run_directory)
@@ -214,6 +269,8 @@ def command(
     bundled_paths = publish_data(run_directory, config, sampler, is_new_data)
     store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
+    if predecessor and (ended := complete_succession(run_directory, config, allows_outdated)):
+        click.echo(_describe_succession(ended, derived))
     if not is_started:
         click.echo(
             f"A step has {config.training.microbatch_count:,} sequences of "
@@ -306,50 +363,39 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
     return addresses
 
 
-def _export_initial_weights(
-    source: RunDirectory, step: int | None, run_directory: RunDirectory, allows_outdated: bool
-) -> tuple[RunConfig, list[str], Lineage]:
-    """Return the settings of `source`, the overrides that outrank a run file, and the lineage."""
-    from stagewise.deployment.committed_model import open_committed_model
-    from stagewise.deployment.run_data import extend_lineage
-
+def _claim_checkpoint_path(run_directory: RunDirectory) -> Path:
+    """Return the absent path of the initial weights. They are removed if the command fails."""
     if run_directory.list_credential_names():
         raise DeploymentError(f"{run_directory.path} already holds a run. Use a new directory.")
     checkpoint = run_directory.path.resolve() / INITIAL_WEIGHTS_NAME
-    if checkpoint.exists():
-        raise DeploymentError(f"{checkpoint} exists. Move it away, or use a new directory.")
 
-    def remove_unused_export() -> None:
+    def remove_unused_files() -> None:
         if not run_directory.list_credential_names():
             shutil.rmtree(checkpoint, ignore_errors=True)
+            delete_predecessor(run_directory)
 
-    click.get_current_context().call_on_close(remove_unused_export)
-    with open_committed_model(source, step, allows_outdated) as model:
-        model.export(checkpoint)
-    state = read_current_state(source, allows_outdated)
-    config = state.resolve_config(source.read_config())
-    config = replace_history(restore_quorum(source, config), ())
-    # Another `model.sequence_length` would otherwise cut the same text into other segments.
-    split_length = config.data.split_length or config.model.sequence_length + 1
-    config = replace(config, data=replace(config.data, split_length=split_length))
-    # With the same seed, the new run would repeat the samples of the first steps.
-    overrides = [
-        f"model.checkpoint={format_value(str(checkpoint))}",
-        f"training.seed={config.training.seed + 1}",
-    ]
-    kept = (
-        f"optimizer.learning_rate={config.optimizer.learning_rate}",
-        f"model.sequence_length={config.model.sequence_length}",
+    if read_predecessor(run_directory):  # A killed command has left them.
+        remove_unused_files()
+    if checkpoint.exists():
+        raise DeploymentError(f"{checkpoint} exists. Move it away, or use a new directory.")
+    click.get_current_context().call_on_close(remove_unused_files)
+    return checkpoint
+
+
+def _is_repeated_succession(run_directory: RunDirectory, source: Path) -> bool:
+    """Return whether an earlier command has exported the weights, and created the run."""
+    predecessor = read_predecessor(run_directory)
+    is_same = predecessor is not None and Path(predecessor.directory) == source.resolve()
+    return is_same and bool(run_directory.list_credential_names())
+
+
+def _describe_succession(ended: LedgerState, derived: DerivedRun | None) -> str:
+    evicted_count = len(ended.evictions)
+    text = (
+        f"Run {ended.run_id} has ended after {ended.committed_step_count:,} steps. This run has "
+        f"its {len(ended.workers) - evicted_count:,} workers and {evicted_count:,} evictions"
     )
-    lineage = extend_lineage(source, state, model.step)
-    return load_config(overrides=[*overrides, *kept], base=config), overrides, lineage
-
-
-def _select_reader(source: RunConfig, config: RunConfig) -> RunConfig:
-    """Only a source on which the weights have trained needs the reader of an earlier release."""
-    if {item.path for item in source.data.sources} & {item.path for item in config.data.sources}:
-        return config
-    return replace(config, data=replace(config.data, reader_version=DataConfig().reader_version))
+    return text + (f", and the weights of step {derived.step_count:,}.\n" if derived else ".\n")
 
 
 def _print_requirements(config: RunConfig) -> None:
@@ -384,12 +430,19 @@ def _format_next_steps(
     ]
     if config.model.checkpoint and run_directory.new_run_marker.exists():
         lines.append(f"- Each verifier must have access to {config.model.checkpoint}")
+    has_workers = run_directory.new_run_marker.exists() and read_predecessor(run_directory)
+    if has_workers:
+        lines.append("- Stop the earlier run's nodes that have one of this run's addresses.")
     lines.append("- Run `stagewise coordinator BUNDLE` or `stagewise verifier BUNDLE` there.")
     if config.cluster.relays:
         lines.append("- Run `stagewise relay BUNDLE` for each relay, before or during the run.")
     if run_directory.new_run_marker.exists():
         lines.append(f"- Run `stagewise start {directory}` here, once.")
-    lines.append(f"- Run `stagewise invite {directory} --count N` for the volunteers.")
+    lines.append(
+        "- The workers follow by themselves. Unused invitations stay valid."
+        if has_workers
+        else f"- Run `stagewise invite {directory} --count N` for the volunteers."
+    )
     lines.append(
         f"- Once it runs, `stagewise configure {directory}` applies edits and new verifiers."
     )

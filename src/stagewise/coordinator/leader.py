@@ -45,7 +45,7 @@ from stagewise.protocol.records import (
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, get_shared_settings
 from stagewise.protocol.status import DIVERGENCE_PREFIX, REFUSED_SETTINGS_PREFIX, RunState, Stall
 from stagewise.protocol.trusted import StageReport
-from stagewise.storage.errors import RecordError
+from stagewise.storage.errors import RecordError, RunEndedError
 from stagewise.storage.footprint import estimate_current_footprints, estimate_footprint
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.quorum import Quorum
@@ -116,7 +116,7 @@ class Leader:
     def get_run_state(self) -> RunState:
         state = self._ledger.state
         config = self._config if self.find_file_shortage() else self._pending_config or self._config
-        if state.committed_step_count >= config.training.step_count:
+        if state.succession or state.committed_step_count >= config.training.step_count:
             return "finished"
         if state.is_paused and not self._window:
             return "paused"
@@ -447,11 +447,12 @@ class Leader:
             self._health.ledger_length = self._ledger.state.length
             self._health.activity = self._describe_activity()
             self._registry.update_census(self._config)
-            if not self._window:  # An open attempt records evictions where they refuse no step.
-                await self.strikes.record_due_evictions()
-            reports = self._health.get_reports()
-            if applications := [item for report in reports for item in report.applications]:
-                await self._registry.enrol_workers(applications)
+            with contextlib.suppress(RunEndedError):  # The next phase does both.
+                if not self._window:  # An open attempt records evictions where they refuse no step.
+                    await self.strikes.record_due_evictions()
+                reports = self._health.get_reports()
+                if applications := [item for report in reports for item in report.applications]:
+                    await self._registry.enrol_workers(applications)
 
     def _describe_activity(self) -> str:
         run_state = self.get_run_state()

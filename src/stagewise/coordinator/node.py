@@ -36,6 +36,7 @@ from stagewise.protocol.status import (
     AddVerifiers,
     Applied,
     ChangeSettings,
+    EndRun,
     EvictWorker,
     GetStatus,
     RemoveVerifiers,
@@ -77,7 +78,7 @@ ELECTION_TIMEOUT_SECONDS = 4.0
 RESTART_DELAY_FACTOR = 2
 """After an exception, a standby has this many times `failover_seconds` to take the lead."""
 
-WithdrawableRequest = ChangeSettings | RequestRollback | RemoveVerifiers
+WithdrawableRequest = ChangeSettings | RequestRollback | RemoveVerifiers | EndRun
 """The requests that are dropped once their connection is closed."""
 
 
@@ -268,7 +269,7 @@ class Coordinator:
         if isinstance(message, GetStatus):
             return self._report_status(message.reported_position)
         if isinstance(message, StartRun):
-            return self._start_run(message.run_id)
+            return self._start_run(message)
         if self._leader is None:
             cause = self._ledger.awaits_receipts() and self._ledger.stall_cause
             raise RequestError("not_leader", cause or f"{self._name} does not lead the run")
@@ -282,6 +283,8 @@ class Coordinator:
             return self._roll_back_run(self._leader, connection, message.step_count)
         if isinstance(message, SetPinned):
             return self._set_pin(self._leader, CheckpointPin(message.step_count, message.is_pinned))
+        if isinstance(message, EndRun):
+            return _append_between_attempts(self._leader, connection, message.succession)
         if isinstance(message, AddVerifiers):
             return self._add_verifiers(message.verifiers)
         if isinstance(message, RemoveVerifiers):
@@ -318,9 +321,11 @@ class Coordinator:
             return replace(status, ledger_position=get_operator_position(self._ledger.state))
         return replace(status, is_current=False) if is_complete is False else status
 
-    async def _start_run(self, run_id: str) -> Done:
+    async def _start_run(self, request: StartRun) -> Done:
         with _convert_ledger_errors():
-            await self._ledger.store_genesis(Genesis(run_id, self._config.model))
+            await self._ledger.store_genesis(
+                Genesis(request.run_id, self._config.model, request.inheritance)
+            )
         return Done()
 
     async def _add_verifiers(self, verifiers: tuple[str, ...]) -> VerifiersAdded:

@@ -12,11 +12,13 @@ from stagewise.protocol.records import (
     Revocation,
     Rollback,
     Settings,
+    Succession,
 )
 from stagewise.protocol.settings import REVISION_KEY
 from stagewise.protocol.status import (
     AddVerifiers,
     ChangeSettings,
+    EndRun,
     EvictWorker,
     RemoveVerifiers,
     RequestRollback,
@@ -60,6 +62,8 @@ def _describe_change(change: Record | Message, state: LedgerState) -> str | None
             return "a revocation of invitations"
         case Epoch() | AddVerifiers() if 0 < len(state.verifiers) < len(change.verifiers):
             return "the addition of verifiers"
+        case Succession() | EndRun():
+            return "the hand-over of the workers to the next phase"
         case RemoveVerifiers():
             return f"the removal of {', '.join(change.names)}"
         case Epoch() if names := _list_new_removals(change, state):

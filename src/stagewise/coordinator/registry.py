@@ -63,7 +63,7 @@ class WorkerRegistry:
         trusted_ids = {
             item.invitation_id
             for item in applications
-            if item.trust_unix_time > state.restore_revision
+            if item.trust_unix_time > max(state.restore_revision, state.min_trust_unix_time)
         }
 
         def select_trusted(worker_ids: dict[str, int]) -> dict[str, int]:

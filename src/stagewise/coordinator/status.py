@@ -57,6 +57,10 @@ def create_run_status(
     expects_shortages = are_workers_rejoining or run_state in ("starting", "reloading", "finished")
     target_step_count = config.training.step_count
     remaining_count = max(0, target_step_count - ledger.committed_step_count)
+    warnings = () if expects_shortages else tuple(shortages)
+    if ledger.succession is not None:
+        warnings = (f"the run has ended, and its workers go to run {ledger.succession.run_id}",)
+        remaining_count = 0
     step = min(ledger.committed_step_count, target_step_count - 1)
     step_seconds = estimate_step_seconds(ledger.recent_steps)
     resumed_steps = [item for item in ledger.recent_steps if item.step >= ledger.resumed_step]
@@ -78,7 +82,7 @@ def create_run_status(
         pinned_steps=tuple(sorted(ledger.pinned_steps)),
         retains_initial_step=ledger.retains_initial_step,
         discarded_step_count=ledger.discarded_step_count,
-        warnings=() if expects_shortages else tuple(shortages),
+        warnings=warnings,
         learning_rate=compute_learning_rate(
             config.optimizer, step, compute_depth(config.training, step)
         ),

@@ -9,6 +9,7 @@ from stagewise.detection.worker_states import decide_eviction
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import EvictionDecision, Strikes, create_eviction
 from stagewise.protocol.strikes import PendingStrikes, WatchStrikes
+from stagewise.storage.errors import RunEndedError
 from stagewise.storage.ledger import Ledger
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
@@ -44,8 +45,11 @@ class StrikeRecorder:
                     if worker_id in self._ledger.state.workers  # A successor may have enrolled it.
                     and has_later_strike(record, stored.get(worker_id, b""))
                 }
-                if records:
-                    await self._ledger.append(Strikes(records))
+                try:
+                    if records:
+                        await self._ledger.append(Strikes(records))
+                except RunEndedError:
+                    return
 
     async def record_evictions(self, decisions: Iterable[EvictionDecision]) -> None:
         """Append those of `decisions` that the ledger does not have, at once."""

@@ -10,7 +10,7 @@ import functools
 import json
 import logging
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +45,7 @@ from stagewise.deployment.weight_sources import (
 )
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
+from stagewise.model.growth import apply_shape_changes, grow_stage
 from stagewise.model.labels import compute_loss_divisor
 from stagewise.model.layout import create_layout
 from stagewise.model.metadata import write_checkpoint_metadata
@@ -144,9 +145,13 @@ class CommittedModel:
         output_directory: Path,
         dtype: torch.dtype = torch.float32,
         tokenizer: Tokenizer | None = None,
+        shape_changes: Mapping[str, Any] | None = None,
     ) -> None:
-        """Writes a Hugging Face model directory. `tokenizer` defaults to that of the run."""
-        model = self.config.model
+        """Writes a Hugging Face model directory. `tokenizer` defaults to that of the run.
+
+        `shape_changes` may have the rotary keys, and a larger `vocabulary_size`.
+        """
+        model = apply_shape_changes(self.config.model, shape_changes or {})
         if tokenizer is not None and tokenizer.vocabulary_size > model.vocabulary_size:
             raise DeploymentError(
                 f"the tokenizer {tokenizer.name} has {tokenizer.vocabulary_size} tokens, but "
@@ -169,7 +174,10 @@ class CommittedModel:
         }
         export_model(
             model,
-            map(self.load_stage_weights, range(model.stage_count)),
+            (
+                grow_stage(self.config.model, model, index, self.load_stage_weights(index))
+                for index in range(model.stage_count)
+            ),
             output_directory,
             dtype=dtype,
             config_overrides=overrides,

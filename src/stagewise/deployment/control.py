@@ -10,6 +10,7 @@ import msgspec
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger_copies import call_with_idle_timeout
+from stagewise.deployment.predecessor import read_inheritance
 from stagewise.deployment.reported_position import read_reported_position, store_reported_position
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
@@ -19,6 +20,7 @@ from stagewise.protocol.status import (
     AddVerifiers,
     ChangeRequest,
     ChangeSettings,
+    EndRun,
     EvictWorker,
     GetStatus,
     RemoveVerifiers,
@@ -91,7 +93,8 @@ def call_leader(
         | RequestRollback
         | AddVerifiers
         | SetPinned
-        | RemoveVerifiers,
+        | RemoveVerifiers
+        | EndRun,
     )
     if request == GetStatus():
         request = GetStatus(position)
@@ -179,7 +182,7 @@ def start_run(run_directory: RunDirectory) -> bool:
             f"{run_directory.path} is a bundle, or its run has already started. Nodes that restart "
             "continue the run by themselves. After the loss of every disk, use `stagewise restore`."
         )
-    request = StartRun(run_directory.load_any_credentials().run_id)
+    request = StartRun(run_directory.load_any_credentials().run_id, read_inheritance(run_directory))
     deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
     while True:
         try:

@@ -136,6 +136,17 @@ def record_invitations(run_directory: RunDirectory, ledger: LedgerState | None =
         )
 
 
+def copy_invitation_batches(
+    source: RunDirectory, ledger: LedgerState, output: RunDirectory
+) -> None:
+    """Give the invitations of a run to its next phase, whose start records them."""
+    for batch in (*ledger.invitation_batches.values(), *_read_unrecorded_batches(source, ledger)):
+        content = _BatchFile(
+            batch.unix_time, batch.label, list(batch.invitation_ids), batch.expiry_unix_time
+        )
+        write_json(output.invitations_directory / f"{batch.invitation_ids[0]}.json", content)
+
+
 def get_invitations(run_directory: RunDirectory, allows_outdated: bool) -> list[InvitationStatus]:
     """Return `list_invitations` for the current ledger, and record those that it lacks."""
     with open_ledger(run_directory) as ledger:

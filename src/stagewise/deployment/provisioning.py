@@ -1,8 +1,10 @@
 """Writes the run file, the credentials and the bundles of a run. Each function is idempotent."""
 
 import shutil
+from pathlib import Path
 
 from stagewise.config import RunConfig
+from stagewise.deployment.predecessor import read_predecessor
 from stagewise.deployment.rendering import render_run_file, update_run_file
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.files import replace_file
@@ -70,7 +72,10 @@ def _provision_operator(run_directory: RunDirectory, config: RunConfig) -> Autho
         return authority
     _write_run_file(run_directory, config)
     replace_file(run_directory.new_run_marker, b"")
-    authority = Authority.create()
+    if predecessor := read_predecessor(run_directory):
+        authority = RunDirectory(Path(predecessor.directory)).load_authority().create_next_phase()
+    else:
+        authority = Authority.create()
     save_credentials(run_directory.get_credentials_directory(OPERATOR_NAME), authority)
     return authority
 

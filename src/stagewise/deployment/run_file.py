@@ -106,10 +106,14 @@ def _lower_default_rate(base: RunConfig) -> RunConfig:
     )
 
 
-def list_explicit_keys(path: Path | None, overrides: Sequence[str]) -> set[str]:
-    """Return the keys that these valid arguments of `load_config` name."""
+def read_explicit_values(path: Path | None, overrides: Sequence[str]) -> dict[str, Any]:
+    """Return, by key, the unchecked values in these arguments of `load_config`."""
     layers = [read_settings(path) if path else {}, *map(parse_override, overrides)]
-    return {key for layer in layers for key in flatten_sections(layer)}
+    return {key: value for layer in layers for key, value in flatten_sections(layer).items()}
+
+
+def list_explicit_keys(path: Path | None, overrides: Sequence[str]) -> set[str]:
+    return set(read_explicit_values(path, overrides))
 
 
 def read_stored_config(path: Path, bundle_file: Path | None = None) -> RunConfig:

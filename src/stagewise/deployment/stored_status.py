@@ -50,6 +50,7 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     if state.length == 0:
         state.apply(Genesis(run_directory.load_any_credentials().run_id, config.model))
     is_finished = state.committed_step_count >= config.training.step_count
+    is_finished |= state.succession is not None
     run_state: RunState = "unknown" if ledger.has_live_leader else "stopped"
     status = create_run_status(state, config, "finished" if is_finished else run_state, time.time())
     status = msgspec.structs.replace(status, pending_changes=pending_changes)

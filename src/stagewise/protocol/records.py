@@ -163,6 +163,16 @@ class Genesis(Record, frozen=True):
 
     run_id: str
     model: ModelConfig
+    inheritance: bytes = b""
+    """The encoded `Inheritance` of a later phase. It is here so that no crash loses a part."""
+
+
+class Succession(Record, frozen=True):
+    """The run has ended, and its workers continue in another. No later record changes them."""
+
+    run_id: str
+    verifiers: tuple[str, ...]
+    """The addresses of the next phase. A later record can correct them."""
 
 
 class Epoch(Record, frozen=True):
@@ -384,6 +394,7 @@ class Refusal(Record, frozen=True):
 
 AnyRecord = (
     Genesis
+    | Succession
     | Epoch
     | Settings
     | Enrolment

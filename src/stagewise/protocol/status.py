@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from stagewise.protocol.base import Message
-from stagewise.protocol.records import Evidence, Validation
+from stagewise.protocol.records import Evidence, Succession, Validation
 from stagewise.protocol.settings import SettingValues
 from stagewise.protocol.storage import LedgerPosition
 
@@ -185,6 +185,13 @@ class StartRun(Message, frozen=True):
     """Operator to coordinator: create the ledger, unless one exists. The reply is `Done`."""
 
     run_id: str
+    inheritance: bytes = b""
+
+
+class EndRun(Message, frozen=True):
+    """Operator to coordinator: append it after the open attempts. The reply is `Applied`."""
+
+    succession: Succession
 
 
 class SetPaused(Message, frozen=True):
@@ -228,7 +235,7 @@ class SetPinned(Message, frozen=True):
 
 
 ChangeRequest = (
-    SetPaused | SetPinned | RevokeInvitations | EvictWorker | ChangeSettings | RequestRollback
+    SetPaused | SetPinned | RevokeInvitations | EvictWorker | ChangeSettings | RequestRollback | EndRun
 )
 """The operator sends `GetStatus` first. See `stagewise.coordinator.command_order`."""
 

@@ -117,6 +117,10 @@ class Admission(Message, frozen=True):
     """The definition of the arithmetic that the worker must reproduce."""
     authority_certificate: bytes = b""
     """Replaces the invitation's, whose key may have been stolen. Empty with a lost eviction."""
+    run_id: str = ""
+    """It changes with each phase, as do the numbers of attempts."""
+    has_ended: bool = False
+    """If so, only `verifiers` is valid, and has the addresses of the next phase."""
 
 
 class Ready(Message, frozen=True):

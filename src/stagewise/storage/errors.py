@@ -9,6 +9,10 @@ class RecordError(StorageError):
     """A record is not valid after the records that precede it."""
 
 
+class RunEndedError(RecordError):
+    """The record would change what the next phase has inherited."""
+
+
 class LogDamagedError(StorageError):
     """A stored log cannot be read, or fails a hash check."""
 

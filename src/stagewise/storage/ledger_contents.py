@@ -11,12 +11,14 @@ import msgspec
 
 from stagewise.config import ModelConfig, RunConfig, StorageConfig
 from stagewise.protocol.data_records import DataPeriod, DataVersion
+from stagewise.protocol.inheritance import StoredMember
 from stagewise.protocol.records import (
     BlobId,
     Commit,
     Evidence,
     InvitationBatch,
     Placement,
+    Succession,
     Validation,
     Voters,
     WorkerIdentity,
@@ -81,6 +83,8 @@ class LedgerContents(msgspec.Struct):
     committed_step_count: int = 0
     attempt_count: int = 0
     is_paused: bool = False
+    succession: Succession | None = None
+    """If set, the run has ended, and stays paused."""
     is_restored: bool = False
     is_restore_unused: bool = False
     """No commit, and no change by the operator, has followed the last `Restore`."""
@@ -112,6 +116,10 @@ class LedgerContents(msgspec.Struct):
     """By stage index, the workers that are enrolled and not evicted."""
     guest_assignments: dict[int, int] = {}
     """By worker ID, the `WorkerMove.assigned_stage_index` of each guest."""
+    inherited_members: dict[int, tuple[StoredMember, ...]] = {}
+    """By stage index, those of the previous phase. They apply until the first commit."""
+    min_trust_unix_time: int = 0
+    """A restore of a previous phase has ended the trust of invitations up to this time."""
     voters: dict[int, Voters] = {}
     """By stage index, those of the last commit."""
     enrolment_counts: dict[int, int] = {}
@@ -146,6 +154,8 @@ class LedgerContents(msgspec.Struct):
     checkpoints: dict[int, list[StoredStage]] = {}
     cursors: dict[int, Cursor] = {}
     """For each version in `checkpoints` and in `discarded_checkpoints`."""
+    initial_cursor: Cursor = Cursor()
+    """That of step 0, with the credit of previous phases."""
     pinned_steps: set[int] = set()
     """Once the run has reached one, its checkpoint is kept beside those of the retention."""
     discarded_checkpoints: dict[int, list[StoredStage]] = {}

@@ -5,13 +5,14 @@ Its size depends on the number of workers and the retention settings, never on t
 
 from collections import Counter
 from collections.abc import Container, Iterable
-from itertools import chain, filterfalse
+from itertools import chain, filterfalse, starmap
 
 import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.data.history import extend_periods, rewind_periods
 from stagewise.protocol.data_records import DataPeriod, DataVersion
+from stagewise.protocol.inheritance import Inheritance, decode_inheritance
 from stagewise.protocol.records import (
     Assignment,
     BlobId,
@@ -20,6 +21,7 @@ from stagewise.protocol.records import (
     Enrolment,
     Epoch,
     Eviction,
+    EvictionDecision,
     Genesis,
     Initialization,
     InvitationBatch,
@@ -37,6 +39,7 @@ from stagewise.protocol.records import (
     SnapshotRelease,
     StageCommit,
     Strikes,
+    Succession,
     Unpinning,
     WorkerIdentity,
     WorkerMove,
@@ -120,6 +123,8 @@ class LedgerState(LedgerContents):
                 self.is_paused = record.is_paused
             case InvitationBatch():
                 self.invitation_batches[record.invitation_ids[0]] = record
+            case Succession():
+                self.succession, self.is_paused = record, True
             case InvitationBinding():
                 self.bound_invitations.update(record.worker_ids)
                 self.trusted_invitations.update(record.trusted_invitations)
@@ -141,7 +146,7 @@ class LedgerState(LedgerContents):
                 self._apply_pin(record.step_count, record.is_pinned)
             case Restore():
                 self.trusted_invitations = {}  # The backup lacks later revocations and strikes.
-                self.is_restored, self.routes = True, {}
+                self.is_restored, self.routes, self.succession = True, {}, None
                 self._keep_checkpoints(self.pinned_steps)
                 if self.committed_step_count and 0 not in self.pinned_steps:
                     self.initial_stages = []
@@ -173,6 +178,34 @@ class LedgerState(LedgerContents):
         self.detectors = [None] * stage_count
         self.holders = [()] * stage_count
         self.eligible_worker_ids = [set() for _ in range(stage_count)]
+        if record.inheritance:
+            self._apply_inheritance(decode_inheritance(record.inheritance))
+
+    def _apply_inheritance(self, inherited: Inheritance) -> None:
+        self._apply_enrolment(Enrolment(inherited.workers))
+        self._apply_eviction(
+            Eviction(tuple(starmap(EvictionDecision, inherited.evictions.items())))
+        )
+        self.worker_records, self.revoked_keys = inherited.worker_records, {*inherited.revoked_keys}
+        self.revoked_invitation_ids = set(inherited.revoked_invitation_ids)
+        self.bound_invitations = inherited.bound_invitations
+        self.used_invitation_ids.update(self.revoked_invitation_ids, self.bound_invitations)
+        self.trusted_invitations = inherited.trusted_invitations
+        self.min_trust_unix_time = inherited.min_trust_unix_time
+        self.guest_assignments = inherited.guest_assignments
+        self.enrolment_counts = inherited.enrolment_counts
+        self.inherited_members = inherited.inherited_members
+        self.initial_cursor = Cursor(
+            committed_step_counts=inherited.committed_step_counts,
+            accepted_microbatch_counts=inherited.accepted_microbatch_counts,
+            audited_microbatch_counts=inherited.audited_microbatch_counts,
+        )
+        self._restore_credit(self.initial_cursor)
+
+    def _restore_credit(self, cursor: Cursor) -> None:
+        self.accepted_microbatch_counts = dict(cursor.accepted_microbatch_counts)
+        self.audited_microbatch_counts = dict(cursor.audited_microbatch_counts)
+        self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts
 
     def _apply_epoch(self, record: Epoch) -> None:
         self.epoch, self.leader, self.verifiers = record.epoch, record.coordinator, record.verifiers
@@ -307,12 +340,10 @@ class LedgerState(LedgerContents):
 
     def _apply_rollback(self, version: int) -> None:
         self.stages = [*self.get_retained_stages().get(version, [None] * len(self.stages))]
-        cursor = self.cursors[version] if version else Cursor()
+        cursor = self.cursors[version] if version else self.initial_cursor
         self.next_sample_id, self.retry_counts = cursor.next_sample_id, dict(cursor.retry_counts)
         self.data_periods = rewind_periods(self.data_periods, version, self.next_sample_id)
-        self.accepted_microbatch_counts = dict(cursor.accepted_microbatch_counts)
-        self.audited_microbatch_counts = dict(cursor.audited_microbatch_counts)
-        self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts
+        self._restore_credit(cursor)
         for item, stages in self.checkpoints.items():
             if item > version and item in self.pinned_steps:
                 self.discarded_checkpoints[item] = stages

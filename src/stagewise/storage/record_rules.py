@@ -18,10 +18,13 @@ from stagewise.protocol.records import (
     Genesis,
     Initialization,
     InvitationBatch,
+    InvitationBinding,
+    Pause,
     Rebalance,
     Record,
     Refusal,
     Renaming,
+    Revocation,
     Rollback,
     Settings,
     SnapshotAdoption,
@@ -31,16 +34,36 @@ from stagewise.protocol.records import (
     Unpinning,
 )
 from stagewise.storage.blob_id import get_blob_expiry
-from stagewise.storage.errors import RecordError
+from stagewise.storage.errors import RecordError, RunEndedError
 from stagewise.storage.ledger_contents import LedgerContents
 from stagewise.storage.settings import validate_settings
 from stagewise.transport.peers import merge_members
+
+_INHERITED_RECORDS = (
+    Commit,
+    Enrolment,
+    Eviction,
+    InvitationBinding,
+    Rebalance,
+    Refusal,
+    Renaming,
+    Revocation,
+    Rollback,
+    Strikes,
+    Unpinning,
+)
+"""They change the workers, their bans or their credit."""
 
 
 def validate_record(state: LedgerContents, record: Record) -> None:
     """Raise `RecordError` unless `record` may be the next record."""
     if isinstance(record, Genesis) != (state.length == 0):
         raise RecordError("Genesis must be the first record, and only the first")
+    if state.succession and (isinstance(record, _INHERITED_RECORDS) or record == Pause(False)):
+        raise RunEndedError(
+            f"this run has ended, and its workers continue in run {state.succession.run_id}. Use "
+            "the directory of that phase."
+        )
     match record:
         case Commit():
             _validate_commit(state, record)

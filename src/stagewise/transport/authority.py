@@ -62,6 +62,8 @@ class Authority(msgspec.Struct, frozen=True, tag=True):
     accepts_hmac_tickets: bool = False
     stored_detector_secrets: tuple[bytes, ...] = ()
     """Those of the original run, in a copy from a backup that lacks `first_secret`."""
+    predecessor_id: str = ""
+    """The run whose invitations this one accepts. It must not start without that run's bans."""
 
     @classmethod
     def create(cls, secret: bytes | None = None) -> "Authority":
@@ -77,6 +79,7 @@ class Authority(msgspec.Struct, frozen=True, tag=True):
             run_id=self.run_id,
             first_secret=self.first_secret,
             stored_detector_secrets=self.stored_detector_secrets,
+            predecessor_id=self.predecessor_id,
         )
 
     def create_next_phase(self, secret: bytes | None = None) -> "Authority":
@@ -85,6 +88,7 @@ class Authority(msgspec.Struct, frozen=True, tag=True):
             self._sign_successor(Authority.create(secret)),
             ticket_secret=self.ticket_secret,
             accepts_hmac_tickets=self.accepts_hmac_tickets,
+            predecessor_id=self.run_id,
         )
 
     @property

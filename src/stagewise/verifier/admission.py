@@ -6,12 +6,12 @@ from collections import defaultdict
 from collections.abc import Awaitable, Mapping
 
 from stagewise import __version__
-from stagewise.config import RunConfig
+from stagewise.config import ClusterConfig, RunConfig
 from stagewise.exact import KERNEL_VERSION
 from stagewise.model.layout import list_smallest_stages
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.eviction_text import format_time
-from stagewise.protocol.records import OPERATOR_CHECK, Evidence, WorkerIdentity
+from stagewise.protocol.records import OPERATOR_CHECK, Evidence, Succession, WorkerIdentity
 from stagewise.protocol.trusted import Application, LostOwner
 from stagewise.protocol.worker import (
     DUPLICATE_KEY_REASON,
@@ -106,6 +106,10 @@ class Admissions:
     def list_admitted_workers(self) -> list[int]:
         return [key for key, connection in self._admitted.items() if not connection.is_closed]
 
+    def disconnect_workers(self) -> None:
+        for connection in self._admitted.values():
+            connection.close("the run has ended")
+
     def list_lost_owners(self) -> list[LostOwner]:
         now = asyncio.get_running_loop().time()
         return [
@@ -127,6 +131,8 @@ class Admissions:
         async def join(request: Join) -> Admission:
             nonlocal expected, identity, settings_hash, timer
             identity = await self._authenticate_worker(request, nonce)
+            if (succession := self._mirror.state.succession) is not None:
+                return self._describe_next_phase(succession)
             if identity is None:
                 return self._describe_lost_eviction()
             await _enforce_rate_limit(self._join_buckets[identity.worker_id], "joins")
@@ -188,7 +194,7 @@ class Admissions:
                     self._sent_receipts[connection] = receipt
 
     async def _authenticate_worker(self, request: Join, nonce: bytes) -> WorkerIdentity | None:
-        """Return None for a key that was evicted in a history that a restore has discarded."""
+        """Return None if the run has ended, or if a history that a restore lost evicted the key."""
         statement = create_join_statement(self._name, nonce)
         if not is_signature_valid(request.public_key, statement, request.signature):
             raise RequestError("invalid_signature", "the signature does not match the public key")
@@ -198,6 +204,8 @@ class Admissions:
         if (position := open_receipt(self._credentials.receipt_key, request.receipt)) is not None:
             owner = ticket or self._mirror.state.workers_by_key.get(request.public_key)
             self._mirror.add_receipt(position, owner.invitation_id if owner else "")
+        if self._mirror.state.succession:  # So one verifier can redirect workers without a leader.
+            return None
         async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
             await self._mirror.wait_until_current()
             if position is not None:  # The worker's next receipt replaces this one.
@@ -279,6 +287,14 @@ class Admissions:
             kernel_version=KERNEL_VERSION,
             eviction=eviction.evidence if eviction else None,
             authority_certificate=self._credentials.authority_certificate,
+            run_id=ledger.run_id,
+        )
+
+    def _describe_next_phase(self, succession: Succession) -> Admission:
+        config = self._config
+        verifiers = get_verifier_addresses(ClusterConfig(verifiers=succession.verifiers))
+        return Admission(
+            0, 0, "", verifiers, config.model, config.compression, None, 0, has_ended=True
         )
 
     def _describe_lost_eviction(self) -> Admission:

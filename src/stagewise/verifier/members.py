@@ -31,12 +31,17 @@ class StageMembers:
         return count_members(self._members)
 
     def follow_ledger(self, stored: list[Member] | None, ledger: LedgerState) -> None:
-        """`stored` is None before the first commit, when every enrolled worker is a member."""
+        """`stored` is None before the first commit, when every enrolled worker is a member.
+
+        A later phase starts with the members of its predecessor, many of whose workers have left.
+        """
         stage_index = self._stage_index
         self._commit_count = ledger.committed_step_count + ledger.discarded_step_count
         self._assigned_ids = frozenset(ledger.list_assigned_workers(stage_index))
         self.trusted_ids = self._assigned_ids.intersection(ledger.trusted_invitations.values())
-        if stored is None:
+        if stored is None and stage_index in ledger.inherited_members:
+            stored = list(map(Member._make, ledger.inherited_members[stage_index]))
+        elif stored is None:
             initial_ids = ledger.list_initial_members(stage_index)
             stored = create_initial_members(initial_ids, self._commit_count)
         # An eviction at another stage removes no colluder from this one.

@@ -242,6 +242,8 @@ class Verifier:
 
     def _follow_ledger(self) -> None:
         self._successors.follow_ledger()
+        if self._mirror.state.succession:
+            self._admissions.disconnect_workers()
         self._peers.add_verifiers(self._mirror.state.verifiers)
         self._prober.add_verifiers(self._mirror.state.verifiers)
         self._blobs.ledger_length = self._mirror.state.length

@@ -10,8 +10,12 @@ class AddressBook:
     def __init__(self, *sources: Mapping[str, str]) -> None:
         self._candidates: dict[str, deque[str]] = {}
         for source in sources:
-            for name, address in source.items():
-                self._candidates.setdefault(name, deque()).append(address)
+            self.add_addresses(source)
+
+    def add_addresses(self, source: Mapping[str, str]) -> None:
+        for name, address in source.items():
+            if address not in (candidates := self._candidates.setdefault(name, deque())):
+                candidates.append(address)
 
     def list_names(self) -> list[str]:
         return list(self._candidates)

@@ -220,6 +220,9 @@ class Joiner:
             admission = await connection.call(request, Admission)
             if admission.eviction is not None:
                 raise EvictedError(admission.eviction)
+            if admission.has_ended:
+                self._addresses.add_addresses(admission.verifiers)
+                raise RequestError("unavailable", "the run has ended; waiting for its next phase")
         except BaseException:
             connection.close("the join ended")
             raise

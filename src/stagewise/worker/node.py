@@ -58,7 +58,9 @@ async def run_worker(
     joiner = Joiner(host, invitation, key, name, download_rate, known_verifiers or {})
     joiner.receipt, joiner.on_receipt = receipt, on_receipt
     engine: Engine | None = None
-    engine_settings: tuple[int, str, str] | None = None
+    engine_settings: tuple[str, int, str, str] | None = None
+    measured_model: ModelConfig | None = None
+    system_host = host
     owner: str | None = None
     while not drain.is_set():
         progress.verifier, progress.activity = None, "connecting to the run"
@@ -72,16 +74,17 @@ async def run_worker(
             if on_admission is not None:
                 on_admission(admission)
             _check_kernel_version(admission.kernel_version)
-            if list_oversized_stages is not None:  # Only once, before an engine takes memory.
-                indices = await host.run_blocking(list_oversized_stages, admission.model)
-                joiner.oversized_stages, list_oversized_stages = indices, None
-                if indices:
-                    continue  # The next `Join` declares them.
             settings = get_engine_settings(admission)
             if engine is not None and settings != engine_settings:
                 # Release the device's memory before the next engine allocates it.
-                engine = None
+                engine, host = None, system_host
                 gc.collect()
+            if list_oversized_stages and engine is None and admission.model != measured_model:
+                indices = await host.run_blocking(list_oversized_stages, admission.model)
+                is_changed, measured_model = indices != joiner.oversized_stages, admission.model
+                if is_changed:
+                    joiner.oversized_stages = indices
+                    continue  # The next `Join` declares them.
             if engine is None:
                 engine_settings = settings
                 progress.activity = "testing the device"
@@ -107,9 +110,10 @@ async def run_worker(
         await save_replica(host, engine)
 
 
-def get_engine_settings(admission: Admission) -> tuple[int, str, str]:
+def get_engine_settings(admission: Admission) -> tuple[str, int, str, str]:
     """Return the values whose change needs a new engine. Each upload request names its codec."""
-    return admission.stage_index, admission.compression.hand_off, admission.compression.weights
+    compression = admission.compression
+    return admission.run_id, admission.stage_index, compression.hand_off, compression.weights
 
 
 def _check_kernel_version(version: int) -> None:

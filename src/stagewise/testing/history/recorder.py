@@ -58,7 +58,7 @@ class MessageRecorder:
         self._invitations: dict[bytes, TappedMessage] = {}
         self._channels: dict[int, TappedMessage] = {}
         """The `OpenChannel` of each connection to a relay, by token and by connection ID."""
-        self._settings: tuple[int, str, str] | None = None
+        self._settings: tuple[str, int, str, str] | None = None
         write_event(ProcessStarted(node=name))
 
     def record_message(self, tapped: TappedMessage) -> None:

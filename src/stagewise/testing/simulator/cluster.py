@@ -63,7 +63,7 @@ class Cluster:
         authority = Authority.create(network.world.random.randbytes(SECRET_BYTES))
         self.authorities = [authority]
         self.generations = Counter[str]()
-        """The index into `authorities` that a trusted node or the operator has at its next start."""
+        """The index into `authorities` of each trusted node and the operator at its next start."""
         self._stored_entries: set[bytes] = set()
         self._nodes: dict[str, Coordinator] = {}
         self.coordinators = [

@@ -1,0 +1,60 @@
+"""The file in which a new phase keeps the workers of its predecessor until its start."""
+
+from typing import Literal
+
+import msgspec
+
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import write_json
+from stagewise.protocol.inheritance import decode_inheritance
+
+FILE_NAME = "predecessor.json"
+
+
+class Predecessor(msgspec.Struct, frozen=True):
+    """The content of `FILE_NAME`."""
+
+    directory: str
+    stage_count: int
+    inheritance: bytes = b""
+    verifiers: tuple[str, ...] = ()
+    """Those of its `Succession` record. Both fields are empty until it has ended."""
+    format_version: Literal[1] = 1
+
+
+def store_predecessor(run_directory: RunDirectory, predecessor: Predecessor) -> None:
+    write_json(run_directory.path / FILE_NAME, predecessor)
+
+
+def delete_predecessor(run_directory: RunDirectory) -> None:
+    (run_directory.path / FILE_NAME).unlink(missing_ok=True)
+
+
+def read_predecessor(run_directory: RunDirectory) -> Predecessor | None:
+    path = run_directory.path / FILE_NAME
+    try:
+        predecessor = msgspec.json.decode(path.read_bytes(), type=Predecessor)
+        if predecessor.inheritance:
+            decode_inheritance(predecessor.inheritance)
+    except FileNotFoundError:
+        return None
+    except (msgspec.DecodeError, ValueError) as error:
+        raise DeploymentError(f"{path} is damaged: {error}") from None
+    return predecessor
+
+
+def read_inheritance(run_directory: RunDirectory) -> bytes:
+    """Return `Genesis.inheritance`. Without it, a phase would admit the evicted workers again."""
+    if not (predecessor_id := run_directory.load_authority().predecessor_id):
+        return b""
+    if (predecessor := read_predecessor(run_directory)) and predecessor.inheritance:
+        return predecessor.inheritance
+    remedy = (
+        f"Run `stagewise init {run_directory.path}` to complete it."
+        if predecessor
+        else "Copy that file, or repeat `stagewise init --keep-workers` with a new directory."
+    )
+    raise DeploymentError(
+        f"{run_directory.path / FILE_NAME} lacks the workers of run {predecessor_id}. {remedy}"
+    )

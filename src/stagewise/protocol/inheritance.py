@@ -1,0 +1,45 @@
+"""What a later phase takes over from the ledger of its predecessor."""
+
+import zlib
+
+import msgspec
+
+from stagewise.protocol.records import Evidence, WorkerIdentity
+
+MAX_INHERITANCE_BYTES = 1_000_000
+"""It must fit into one record. That allows about 12,000 enrolments."""
+
+StoredMember = tuple[int, int, int | None, int, int]
+"""The fields of `detection.membership.Member`."""
+
+
+class Inheritance(msgspec.Struct, frozen=True):
+    """The fields are those of `LedgerContents`. Attempts and commits count from the new start."""
+
+    workers: tuple[WorkerIdentity, ...]
+    """With their current names and stages."""
+    evictions: dict[int, Evidence]
+    worker_records: dict[int, bytes]
+    revoked_keys: tuple[bytes, ...]
+    revoked_invitation_ids: tuple[str, ...]
+    bound_invitations: dict[str, int]
+    trusted_invitations: dict[str, int]
+    min_trust_unix_time: int
+    guest_assignments: dict[int, int]
+    enrolment_counts: dict[int, int]
+    inherited_members: dict[int, tuple[StoredMember, ...]]
+    committed_step_counts: dict[int, int]
+    accepted_microbatch_counts: dict[int, int]
+    audited_microbatch_counts: dict[int, int]
+
+
+def encode_inheritance(inheritance: Inheritance) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(inheritance))
+
+
+def decode_inheritance(data: bytes) -> Inheritance:
+    """Raise `ValueError` if `data` is damaged."""
+    try:
+        return msgspec.msgpack.decode(zlib.decompress(data), type=Inheritance)
+    except (zlib.error, msgspec.DecodeError) as error:
+        raise ValueError(f"the inheritance is damaged: {error}") from None
