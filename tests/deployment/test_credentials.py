@@ -100,7 +100,8 @@ def test_released_invitation_is_valid_in_the_next_phase_and_until_a_rotation(rel
     ticket = parse_invitation((directory.path / "invitation.txt").read_text()).ticket
     assert open_ticket(directory.load_credentials("verifier-0").ticket_keys, ticket)
     assert open_ticket(authority.create_next_phase().ticket_keys, ticket)
-    assert open_ticket((rotated := authority.rotate_secret()).ticket_keys, ticket) is None
+    rotated = authority.rotate_secret()
+    assert open_ticket(rotated.ticket_keys, ticket) is None
     old, new = (item.issue_credentials("verifier-0", 2) for item in (authority, rotated))
     assert (new.run_id, new.detector_secrets) == (old.run_id, old.detector_secrets)
     assert new.receipt_key != old.receipt_key

@@ -24,4 +24,5 @@ class AddressBook:
         return self._candidates[name][0]
 
     def report_failure(self, name: str) -> None:
-        self._candidates[name].rotate(-1)
+        """`name` may be a removed verifier that an earlier admission or placement still names."""
+        self._candidates.get(name, deque()).rotate(-1)

@@ -60,7 +60,8 @@ class DurabilityChecker:
         if lost and len(self._commits) >= self._loss_commit_count + 2:
             second_commit = msgspec.msgpack.encode(self._commits[self._loss_commit_count + 1])
             records = enumerate(self._encoded_records[: self._encoded_records.index(second_commit)])
-            is_refilled = all(_has_record(machine, *item) for item in records for machine in lost)
+            members = [machine for machine in lost if machine in self._cluster.trusted_machines]
+            is_refilled = all(_has_record(other, *item) for item in records for other in members)
             if is_refilled and not self._find_shortage(2):
                 self._lost_machines = ()
         if shortage := self._find_shortage(1 if self._lost_machines else 2):

@@ -67,11 +67,13 @@ class RemovalSimulation(EpisodeSimulation):
         if victim in cluster.verifiers and not self.durability.is_repaired:
             victim.start_process()  # With a second lost disk, no guarantee would apply.
         for _ in range(COMMAND_COUNT):
-            if await self._wait_until(
-                lambda: victim not in cluster.verifiers, COMMAND_TIMEOUT_SECONDS
-            ):
-                break
+            await self._wait_until(
+                lambda: victim not in cluster.verifiers or cluster.operator.process is None,
+                COMMAND_TIMEOUT_SECONDS,
+            )
             await self.require_commits(1)
+            if victim not in cluster.verifiers:
+                break
             cluster.start_operator(request)
         else:
             raise ViolationError("progress", f"{victim.name} stays: {self._describe_stalls()}")
