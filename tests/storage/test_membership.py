@@ -141,3 +141,40 @@ async def test_unrecorded_addition_is_discarded_after_the_epoch_of_another_leade
     cluster.cut_links.clear()
     await cluster.wait_for_appends()
     assert len(ledger.state.verifiers) == 3
+
+
+@use_virtual_time
+async def test_removed_verifier_no_longer_counts_even_for_an_old_run_file():
+    cluster = await start_with_members(4, 4, 2)
+    cluster.nodes[cluster.leader].remove_verifiers(["verifier-1"])
+    await cluster.wait_for_appends()
+    await cluster.wait_for_appends()
+    assert cluster.nodes["verifier-1"].state.verifiers[1] == "removed"
+    cluster.crash_node("verifier-1", "verifier-2")
+    await cluster.wait_for_appends()
+    cluster.crash_node()
+    cluster.erase("coordinator-1")
+    cluster.start("coordinator-1", "verifier-1", "verifier-2")
+    await cluster.assert_stalled()
+    cluster.start("verifier-0", "verifier-3")
+    await cluster.wait_for_appends()
+
+
+@use_virtual_time
+async def test_remaining_verifiers_cannot_confirm_a_removal_without_the_old_majority():
+    cluster = await start_with_members(5, 5)
+    ledger = cluster.nodes["coordinator-0"]
+    begin_epoch = ledger._begin_epoch
+
+    async def begin_epoch_without_old_majority(election):
+        for name in ("verifier-0", "verifier-1", "verifier-2"):
+            cluster.isolate_node(name)
+        await begin_epoch(election)
+
+    ledger._begin_epoch = begin_epoch_without_old_majority
+    ledger.remove_verifiers(["verifier-0", "verifier-1"])
+    await cluster.assert_stalled()
+    assert "needs 3 mirrors and has 2" in ledger.stall_cause
+    heal_cluster(cluster)
+    await cluster.wait_for_appends()
+    assert ledger.state.verifiers[:2] == ("removed", "removed")

@@ -337,3 +337,41 @@ def test_connect_tries_the_next_address_while_the_first_is_silent(run_with_serve
 def test_key_loads_without_a_usable_temporary_directory(monkeypatch, tmp_path):
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "missing"))
     assert create_tls_context(OPERATOR, is_server=True).verify_mode == ssl.CERT_OPTIONAL
+
+
+@pytest.mark.parametrize("uses_threads", [False, True], ids=["event_loop", "threads"])
+def test_only_workers_accept_a_later_generation_and_nobody_an_earlier_one(uses_threads):
+    rotated = AUTHORITY.rotate_secret()
+    latest = rotated.create_next_phase()
+
+    async def connect(client, server_authority):
+        server = TlsNetwork(server_authority.issue_credentials("verifier-0"), None, uses_threads)
+        listener = await server.listen("127.0.0.1:0", EchoServer(uses_threads).accept_connection)
+        try:
+            connection = await client.connect(listener.address, "verifier-0")
+            return (await connection.call(Hello(0), Challenge)).nonce
+        finally:
+            listener.close()
+            await asyncio.sleep(0.05)
+
+    async def run_test():
+        worker = TlsNetwork(AUTHORITY.certificate, None, uses_threads)
+        operator = TlsNetwork(rotated.issue_credentials("operator"), None, uses_threads)
+        assert await connect(worker, latest) == b"None"
+        assert await connect(operator, rotated) == b"operator"
+        worker.trust_authority(rotated.certificate)
+        assert await connect(worker, latest) == b"None"
+        for client, authority, message in (
+            (worker, AUTHORITY, "another run"),
+            (worker, AUTHORITY.rotate_secret(), "another run"),
+            (operator, AUTHORITY, "still needs the credentials"),
+            (operator, latest, "newer credentials"),
+        ):
+            with pytest.raises(ConnectionError, match=message):
+                await connect(client, authority)
+        # A client that ignores the generation is refused by the server.
+        operator._identity = AUTHORITY.certificate
+        with pytest.raises(ConnectionError):
+            await connect(operator, latest)
+
+    run_event_loop(run_test())

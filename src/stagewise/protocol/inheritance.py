@@ -7,7 +7,7 @@ import msgspec
 from stagewise.protocol.records import Evidence, WorkerIdentity
 
 MAX_INHERITANCE_BYTES = 1_000_000
-"""It must fit into one record. That allows about 12,000 enrolments."""
+"""It must fit into one record. That allows about 10,000 enrolments."""
 
 StoredMember = tuple[int, int, int | None, int, int]
 """The fields of `detection.membership.Member`."""
