@@ -235,7 +235,13 @@ class SetPinned(Message, frozen=True):
 
 
 ChangeRequest = (
-    SetPaused | SetPinned | RevokeInvitations | EvictWorker | ChangeSettings | RequestRollback | EndRun
+    SetPaused
+    | SetPinned
+    | RevokeInvitations
+    | EvictWorker
+    | ChangeSettings
+    | RequestRollback
+    | EndRun
 )
 """The operator sends `GetStatus` first. See `stagewise.coordinator.command_order`."""
 
