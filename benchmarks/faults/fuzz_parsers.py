@@ -131,7 +131,7 @@ def create_credentials_target(generator: random.Random, directory: Path) -> Targ
         path.write_bytes(data)
         loaded = read_credentials(directory)
         assert loaded == AUTHORITY
-        loaded.encode_certificate_and_key()
+        loaded.issue_credentials("operator")
 
     path = directory / CREDENTIALS_FILE_NAME
     save_credentials(directory, AUTHORITY)
