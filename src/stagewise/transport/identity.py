@@ -103,5 +103,5 @@ def read_key_file(path: Path, stored_type: type[Stored]) -> Stored:
         return msgspec.json.decode(path.read_text("utf-8-sig"), type=stored_type)
     except OSError as error:
         raise CredentialsError(f"cannot read {path}: {error.strerror}") from None
-    except (msgspec.DecodeError, ValueError) as error:
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise CredentialsError(f"{path} is damaged: {error}") from None

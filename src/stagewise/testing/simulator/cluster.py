@@ -17,8 +17,8 @@ from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import Genesis, Record
-from stagewise.relay.node import run_relay
 from stagewise.protocol.status import Applied, EvictWorker, GetStatus, RemoveVerifiers, RunStatus
+from stagewise.relay.node import run_relay
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
