@@ -38,11 +38,17 @@ def _create_signs(device: torch.device) -> Tensor:
     return torch.tensor(_SIGNS, device=device)
 
 
+@functools.cache
+def _create_butterfly_signs(device: torch.device) -> Tensor:
+    return torch.tensor([[1.0], [-1.0]], device=device)
+
+
 def _transform_with_torch(groups: Tensor) -> Tensor:
+    """The products are exact, so a fused multiply-add changes no result."""
+    values, signs = groups, _create_butterfly_signs(groups.device)
     for bit in range(groups.shape[1].bit_length() - 1):
-        first, second = groups.view(-1, 2, 1 << bit).unbind(1)
-        groups = torch.stack((first + second, first - second), 1).view_as(groups)
-    return groups
+        values = torch.addcmul(*values.view(-1, 2, 1, 1 << bit).unbind(1), signs)
+    return values.view_as(groups)
 
 
 def rotate_with_torch(values: Tensor, group_size: int) -> Tensor:

@@ -81,10 +81,11 @@ def pack_tiles(codes: Tensor, bit_count: int) -> Tensor:
     packed_size = -(-len(codes) * bit_count // 8)
     groups = torch.nn.functional.pad(codes, (0, 0, 0, -len(codes) % 8)).unflatten(0, (-1, 8))
     packed = groups.new_zeros(len(groups), bit_count, groups.shape[2])
-    for index in range(8):
+    planes = packed.unbind(1)
+    for index, values in enumerate(groups.unbind(1)):
         byte, shift = divmod(index * bit_count, 8)
-        packed[:, byte] |= groups[:, index] << shift
+        planes[byte].add_(values, alpha=1 << shift)  # The sum wraps around, and has no carry.
         if shift + bit_count > 8:
-            packed[:, byte + 1] |= groups[:, index] >> 8 - shift
+            planes[byte + 1].add_(values >> 8 - shift)
     tiles = packed.flatten(0, 1)[:packed_size].unflatten(1, (-1, TILE_BLOCK_COUNT))
     return tiles.transpose(0, 1).flatten()
