@@ -23,6 +23,23 @@ CUDA spins while a thread waits for the GPU, which would turn all the GPU's time
 only the waits that we write. The worker therefore sets the context's flag through the driver, which covers those inside PyTorch too.
 This call has not run on a GPU.
 
+## After the first run on a GPU
+
+[That run](first-gpu-run.md) took 1.6 to 2.2 s. No GPU was available afterwards, so **no gain below is measured on one**.
+
+| Change | Counted on tensors without values, for one step |
+|---|---|
+| BLAKE3 of the replica in a Triton kernel | The 1.6 GB are no longer copied to the host. Their hash had taken 0.5 s. |
+| One `addcmul` for each pass of the hand-offs' rotation, in place of two sums and a `stack` | 4,860 operations become 1,620 |
+| Pack an upload's codes with in-place additions | About 1,800 fewer operations |
+| One side stream, not a new one for each hash. The allocator caches memory for each stream. | The likely cause of 1.5 GB that were reserved and unused |
+
+The hash kernel equals the library in Triton's interpreter, and compiles with Triton 3.6 and 3.9. A worker compares the two before it uses the kernel.
+
+A step still has 14,700 operations, 5,900 Triton launches, 10,000 allocations and 20,000 views. The rotated `int6` codec, which came after the run, has about two thirds
+of the operations. I project 1.2 to 1.8 s, so the target is probably still missed. The next step is to replay that codec as a CUDA graph, as
+`numerics/cuda_graphs.py` in commit `0f8446d0` does. It was not kept: a graph cannot be tested without a GPU, and its private memory is in no estimate.
+
 ## Codec kernels
 
 | GB of memory traffic | PyTorch operations | With one Triton kernel |

@@ -78,12 +78,5 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Seen with hash audits, without a test yet
 
-- Each CPU worker sizes its cache of prepared weights from the machine's free memory, so several on one machine can overcommit it.
 - The first step of a 7B stage reports a stall of the storage while Muon runs. Two of five honest 7B workers on shared cores were late once.
 - One gross attacker on the slowest link lasted 24 attempts at 8 steps in flight, in one of 163 random harness runs.
-
-## Unfinished work in the history
-
-| Work | Patch | State |
-|---|---|---|
-| BLAKE3 on the GPU, an allocator limit and CUDA graphs | `git diff 29f33224 0f8446d0` | Its hand-off encoder is broken |

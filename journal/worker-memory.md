@@ -45,8 +45,43 @@ A stage without layers needed no change of the statistics. The setting's own def
   the download, for a total of 5.19. With their release, the whole run peaks at 3.58.
 - After a strike, an audit's two sums replaced each other at every microbatch, and a step with shares of two copied 50 GB to the host. Deferring the second sum left 33 GB.
 - A CPU worker peaked at 4.22 GB against an estimate of 3.66, at hidden size 2,048. It cached weights in the room of released sums, whose buffers stay resident. Without that, and with one sum fewer, it
-  peaks at 3.79 against 3.31, so **the CPU estimate is still 0.5 GB low** there.
+  peaked at 3.79 against 3.31. The next section has the rest.
 - A list in `stage_layer_counts` stopped the coordinator, which compared a tuple with the ledger's list.
+
+## Saved activations were limited for each attempt
+
+I suspected the heap and the pool of spare buffers. But the 268 MB of saved activations were a limit for each executor, and the estimate counted it once.
+A `7b` microbatch exceeds it, and `home` never reaches it, so only sizes between them showed the error: at hidden size 2,048, each of four open attempts saved 246 MB.
+All executors of a worker now share the limit. Raising the estimate instead would have cost every such worker up to 1 GB.
+
+    python -m benchmarks.kernels.worker_memory --device cpu --stage 15 --share-size 2 --strikes 1 --interleave --self-test \
+        --set model.hidden_size=2048 --set model.intermediate_size=5504 --set model.head_count=16
+
+The resident set peaked at 3.96 GB before, and at 3.07 GB after, against the estimate of 3.31.
+
+Three such engines of a middle stage, which requires 2.81 GB, also ran at once with their caches on, at 32 tokens. Each was told that the machine had 11 GB, less the
+three real resident sets. Their sum peaked at 8.7 GB.
+
+## Fragmentation
+
+No GPU was available, so I replayed the traced allocations of ten steps in a throwaway model of PyTorch's caching allocator: best fit, split blocks, and
+a release of the unsplit segments when an allocation fails. **These results are simulated.** The limit is the requirement, and a cell counts the releases.
+
+| Stage | Reserved without a limit, GB | Default allocator | `max_split_size_mb` 512 | **256** | 128 |
+|---|--:|--:|--:|--:|--:|
+| `7b`, first | 8.0 | 1 | 1 | 150 | 203 |
+| The same with a strike | 8.0 | Out of memory | Out of memory | 314 | 373 |
+| `7b`, middle | 5.8 | 1 | 1 | 157 | 199 |
+| The same with 2 GB to spare, as on an 8 GB card | 8.2 | Out of memory | 8 | 8 | 76 |
+| `7b`, last | 7.2 | 1 | 15 | 21 | 260 |
+| Llama-3-8B at 4,096 tokens: embedding | 11.1 | Out of memory | 29 | 29 | 27 |
+| Three layers | 12.7 | 1 | 1 | 101 | 197 |
+| Head | 7.8 | 1 | 1 | 1 | 1 |
+
+A small tensor lands in the block of a released sum, and the next sum then needs a new one. With 256, every case fits, and 0.4 GB more leave at most 15 releases.
+Their cost is unmeasured. Expandable segments would avoid them, but do not exist on Windows.
+
+Windows pages a GPU's memory instead of failing an allocation, so the allocator would never release its cache there. The worker therefore sets its limit to the memory that is free at its start.
 
 ## Open
 
