@@ -36,7 +36,7 @@ This call has not run on a GPU.
 
 The hash kernel equals the library in Triton's interpreter, and compiles with Triton 3.6 and 3.9. A worker compares the two before it uses the kernel.
 
-A step still has 14,700 operations, 5,900 Triton launches, 10,000 allocations and 20,000 views. The rotated `int6` codec, which came after the run, has about two thirds
+A step still has 14,700 operations, 5,900 Triton launches, 10,000 allocations and 20,000 views. The rotated `int6` codec, which came after the run, has about three quarters
 of the operations. I project 1.2 to 1.8 s, so the target is probably still missed. The next step is to replay that codec as a CUDA graph, as
 `numerics/cuda_graphs.py` in commit `0f8446d0` does. It was not kept: a graph cannot be tested without a GPU, and its private memory is in no estimate.
 

@@ -47,7 +47,8 @@ def _transform_with_torch(groups: Tensor) -> Tensor:
     """The products are exact, so a fused multiply-add changes no result."""
     values, signs = groups, _create_butterfly_signs(groups.device)
     for bit in range(groups.shape[1].bit_length() - 1):
-        values = torch.addcmul(*values.view(-1, 2, 1, 1 << bit).unbind(1), signs)
+        first, second = values.view(-1, 2, 1, 1 << bit).unbind(1)
+        values = torch.addcmul(first, second, signs)
     return values.view_as(groups)
 
 
