@@ -12,7 +12,15 @@ from stagewise.protocol.base import Done, Failure, Message
 from stagewise.protocol.payloads import Payload, PayloadReference
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction, StageMessage
-from stagewise.protocol.worker import Audit, Backward, Digests, Forward, TakeOver
+from stagewise.protocol.worker import (
+    Audit,
+    Backward,
+    DeltaPart,
+    Digests,
+    Forward,
+    TakeOver,
+    WeightsDelta,
+)
 
 RelayedRequest = Forward[Payload] | Backward[Payload] | TakeOver[Payload] | Audit[Payload]
 
@@ -68,8 +76,34 @@ class CallWorker(Message, frozen=True):
     max_reply_bytes: int
 
 
+class DeltaId(msgspec.Struct, frozen=True, array_like=True):
+    """Names a `WeightsDelta` of `size` bytes."""
+
+    base_hash: str
+    replica_hash: str
+    size: int
+
+
+class SendDelta(Message, frozen=True):
+    """Like `CallWorker`, for a `request` whose `size` bytes of the delta are left out."""
+
+    token: bytes
+    number: int
+    request: DeltaPart | WeightsDelta
+    delta_id: DeltaId
+    size: int
+
+
+class FetchDelta(Message, frozen=True):
+    """A relay's request to its verifier. The reply is `PayloadContent`."""
+
+    delta_id: DeltaId
+    offset: int
+    size: int
+
+
 class HoldRequest(Message, frozen=True):
-    """A notification that a `CallWorker` has begun or ended a long wait for its operands."""
+    """A notification that a request has begun or ended a long wait for its payloads."""
 
     token: bytes
     number: int
@@ -93,7 +127,7 @@ class Results(Message, frozen=True):
 
 
 class WorkerReply(Message, frozen=True):
-    """The reply to `CallWorker`. Only a `Failure` in it can be the worker's fault."""
+    """The reply to `CallWorker` or `SendDelta`. Only a `Failure` in it can blame the worker."""
 
     reply: Results | Digests | Done | Failure
     rate_samples: list[tuple[int, float]]

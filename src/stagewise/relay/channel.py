@@ -12,10 +12,12 @@ from stagewise.protocol.worker import (
     Audit,
     Backward,
     BeginRequest,
+    DeltaPart,
     Digests,
     Forward,
     TakeOver,
     Tensors,
+    WeightsDelta,
 )
 from stagewise.relay.results import decode_results, select_hand_off_host
 from stagewise.relay.store import PayloadStore, find_references
@@ -30,6 +32,8 @@ _REPLY_TYPES: dict[type[Message], type[Tensors | Digests | Done]] = {
     Backward: Tensors,
     TakeOver: Done,
     Audit: Digests,
+    DeltaPart: Done,
+    WeightsDelta: Done,
 }
 
 
@@ -67,26 +71,31 @@ class Channel:
     ) -> Results | Digests | Done | Failure:
         """Raise `RelayError` if an operand is lost. Other failures are returned."""
         store.start_fetches(find_references(request))
-        with _report_long_wait(set_held):
+        with report_long_wait(set_held):
             async with self._send_lock:
                 resolved: Message = await store.resolve_references(request)
-        self.connection.notify(BeginRequest(number))
-        call = self.connection.call(resolved, _REPLY_TYPES[type(request)], max_reply_bytes)
-        try:
-            reply = await call
-        except RequestError as error:
-            return Failure(error.code, error.detail)
-        except ConnectionError as error:
-            return Failure("disconnected", str(error))
+        reply = await self.send_request(number, resolved, max_reply_bytes)
         if not isinstance(reply, Tensors):
             return reply
         assert isinstance(resolved, Forward | Backward)
         host = select_hand_off_host(self._host, codecs)
         return await host.run_blocking(decode_results, codecs, resolved, reply)
 
+    async def send_request(
+        self, number: int, request: Message, max_reply_bytes: int
+    ) -> Tensors | Digests | Done | Failure:
+        """`request` has no references."""
+        self.connection.notify(BeginRequest(number))
+        try:
+            return await self.connection.call(request, _REPLY_TYPES[type(request)], max_reply_bytes)
+        except RequestError as error:
+            return Failure(error.code, error.detail)
+        except ConnectionError as error:
+            return Failure("disconnected", str(error))
+
 
 @contextlib.contextmanager
-def _report_long_wait(set_held: Callable[[bool], None]) -> Iterator[None]:
+def report_long_wait(set_held: Callable[[bool], None]) -> Iterator[None]:
     def begin_hold() -> None:
         set_held(True)
         stack.callback(set_held, False)

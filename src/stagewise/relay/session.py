@@ -4,10 +4,12 @@ import asyncio
 import functools
 from collections.abc import Awaitable
 
+from msgspec.structs import replace
+
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.model.layout import create_layout
-from stagewise.protocol.base import Failure, Message, RequestError
+from stagewise.protocol.base import Done, Failure, Message, RequestError
 from stagewise.protocol.framing import MAX_FRAME_BYTES
 from stagewise.protocol.payloads import PayloadReference
 from stagewise.protocol.records import AttemptId
@@ -24,17 +26,19 @@ from stagewise.protocol.relay import (
     PayloadContent,
     RelayDelay,
     Results,
+    SendDelta,
     StoredPayload,
     StorePayload,
     WorkerReply,
 )
-from stagewise.protocol.worker import Backward, CloseChannel, Forward, JoinChannel
+from stagewise.protocol.worker import Backward, CloseChannel, DeltaPart, Forward, JoinChannel
 from stagewise.relay.attempt import RelayAttempt
-from stagewise.relay.channel import Channel, RateRecorder
+from stagewise.relay.channel import Channel, RateRecorder, report_long_wait
+from stagewise.relay.deltas import DeltaCache
 from stagewise.relay.peers import RelayPeers
 from stagewise.relay.store import RelayError
 from stagewise.relay.watchdog import ChannelWatchdog
-from stagewise.transport.connection import Connection, refuse_message
+from stagewise.transport.connection import MAX_UNSOLICITED_FRAME_BYTES, Connection, refuse_message
 from stagewise.transport.heartbeat import start_heartbeat
 from stagewise.transport.host import Host
 
@@ -59,6 +63,7 @@ class RelaySession:
         self._connection = connection
         self._timeout_seconds = timeout_seconds
         self._peers = RelayPeers(host, timeout_seconds)
+        self._deltas = DeltaCache(connection)
         self._attempts: dict[AttemptId, RelayAttempt] = {}
         self._expected: dict[bytes, ExpectWorker] = {}
         self._watchdog = ChannelWatchdog(self._handle_silence)
@@ -104,6 +109,8 @@ class RelaySession:
         match message:
             case CallWorker():
                 return self._call_worker(message)
+            case SendDelta():
+                return self._send_delta(message)
             case Observe():
                 return self._get_attempt(message.attempt).observe_results(message)
             case FetchPayload():
@@ -150,16 +157,30 @@ class RelaySession:
         if call.token not in self._channels:
             return WorkerReply(Failure("disconnected", "the channel has closed"), [])
         channel, recorder = self._channels[call.token]
-
-        def set_held(is_held: bool) -> None:
-            self._connection.notify(HoldRequest(call.token, call.number, is_held))
-
+        set_held = functools.partial(self._report_hold, call)
         reply = await channel.call_worker(
             attempt.codecs, attempt.store, call.number, request, call.max_reply_bytes, set_held
         )
         if isinstance(reply, Results) and isinstance(request, Forward | Backward):
             reply = attempt.store_results(request, reply)
         return WorkerReply(reply, recorder.take_samples())
+
+    async def _send_delta(self, call: SendDelta) -> WorkerReply:
+        with report_long_wait(functools.partial(self._report_hold, call)):
+            content = await self._deltas.read_range(call.delta_id, call.request.offset, call.size)
+        if call.token not in self._channels:
+            return WorkerReply(Failure("disconnected", "the channel has closed"), [])
+        field_name = "content" if isinstance(call.request, DeltaPart) else "delta"
+        request, (channel, _) = (
+            replace(call.request, **{field_name: content}),
+            self._channels[call.token],
+        )
+        reply = await channel.send_request(call.number, request, MAX_UNSOLICITED_FRAME_BYTES)
+        assert isinstance(reply, Done | Failure)
+        return WorkerReply(reply, [])
+
+    def _report_hold(self, call: CallWorker | SendDelta, is_held: bool) -> None:
+        self._connection.notify(HoldRequest(call.token, call.number, is_held))
 
     async def _store_payload(self, request: StorePayload) -> StoredPayload:
         attempt = self._get_attempt(request.attempt)

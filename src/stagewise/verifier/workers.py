@@ -56,7 +56,6 @@ class StageWorkers:
     ) -> None:
         self._config = config
         self.pool = WorkerPool(config, codecs, detector)
-        self.relays = StageRelays(host, config, self.pool)
         self.deadlines = Deadlines(config, self.pool)
         self.probes = Probes(host, codecs, self.pool)
         self.feed = ReplicaFeed(
@@ -66,6 +65,7 @@ class StageWorkers:
             config.training.max_steps_in_flight,
             lambda: detector.attempt_number,
         )
+        self.relays = StageRelays(host, config, self.pool, self.feed)
         self.maintenance = WorkerMaintenance(
             self.pool, self.feed, self.probes, codecs.hand_off_size
         )

@@ -9,28 +9,32 @@ from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
 from stagewise.config import RunConfig
-from stagewise.protocol.base import Message
+from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.relay import (
     BeginAttempt,
+    DeltaId,
     EndAttempt,
+    FetchDelta,
     FetchPayload,
     HoldRequest,
     PayloadContent,
     RelayDelay,
 )
-from stagewise.protocol.worker import CloseChannel, JoinChannel
+from stagewise.protocol.worker import CloseChannel, JoinChannel, WeightsDelta
 from stagewise.relay.store import RelayError
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.transport.connection import Connection, refuse_message
 from stagewise.transport.heartbeat import MAX_SILENT_TICKS, SHORT_TICK_SECONDS, start_heartbeat
 from stagewise.transport.host import Host
 from stagewise.verifier.relays.assignment import assign_relays
+from stagewise.verifier.relays.deltas import route_delta
 from stagewise.verifier.relays.handle import RelayHandle
 from stagewise.verifier.relays.payloads import AttemptPayloads
 from stagewise.verifier.relays.rates import SharedRateEstimator
-from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.link import Route, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.replica_feed import ReplicaFeed
 
 logger = logging.getLogger(__name__)
 
@@ -47,7 +51,8 @@ BLAME_DELAY_SECONDS = 2 * MAX_SILENT_TICKS * SHORT_TICK_SECONDS
 class StageRelays:
     """An attempt keeps the relays with which it began, and ends if it loses one."""
 
-    def __init__(self, host: Host, config: RunConfig, pool: WorkerPool) -> None:
+    def __init__(self, host: Host, config: RunConfig, pool: WorkerPool, feed: ReplicaFeed) -> None:
+        self._feed = feed
         self._host = host
         self._config = config
         self._pool = pool
@@ -60,7 +65,9 @@ class StageRelays:
         self._tasks: dict[asyncio.Task[None], None] = {}
         self._excuse_start_time = self._excuse_end_time = -math.inf
         self._delayed_blames = deque[Callable[[], object]]()
-        pool.confirm_blame = self._confirm_blame
+        self._delta_relays = deque[RelayHandle]()
+        """Those of the newest attempt, which take turns."""
+        pool.confirm_blame, feed.create_route = self._confirm_blame, self._create_delta_route
 
     def add_relay(self, connection: Connection, address: str) -> None:
         relay = RelayHandle(self._host, connection, address)
@@ -91,9 +98,10 @@ class StageRelays:
 
     def begin_attempt(self, payloads: AttemptPayloads) -> None:
         self._attempts[payloads.attempt] = payloads
-        if not (names := self.list_usable_names()):
+        payloads.relays = {name: self._relays[name] for name in self.list_usable_names()}
+        self._delta_relays = deque(payloads.relays.values())
+        if not (names := list(payloads.relays)):
             return
-        payloads.relays = {name: self._relays[name] for name in names}
         begin = BeginAttempt(payloads.attempt, self._config.model, self._config.compression)
         for relay in payloads.relays.values():
             relay.connection.notify(begin)
@@ -123,7 +131,24 @@ class StageRelays:
         self.disconnect_relays("this verifier no longer runs the stage")
         cancel_tasks(list(self._tasks))
 
-    def _handle_message(self, relay: RelayHandle, message: Message) -> Awaitable[Message] | None:
+    def _create_delta_route(self, delta: WeightsDelta) -> Route | None:
+        if not self._delta_relays:
+            return None
+        self._delta_relays.rotate()
+        delta_id = DeltaId(delta.base_hash, delta.replica_hash, len(delta.delta))
+        return functools.partial(route_delta, self._delta_relays[0], delta_id)
+
+    def _read_delta(self, request: FetchDelta) -> PayloadContent:
+        delta = self._feed.find_delta(request.delta_id.base_hash)
+        if delta is None or delta.replica_hash != request.delta_id.replica_hash:
+            raise RequestError("unavailable", "the verifier no longer has the delta")
+        return PayloadContent(bytes(delta.delta[request.offset :][: request.size]))
+
+    def _handle_message(
+        self, relay: RelayHandle, message: Message
+    ) -> Message | Awaitable[Message] | None:
+        if isinstance(message, FetchDelta):
+            return self._read_delta(message)
         if isinstance(message, FetchPayload):
             return self.fetch_payload(message)
         if isinstance(message, JoinChannel | HoldRequest | CloseChannel):

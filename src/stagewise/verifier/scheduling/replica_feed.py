@@ -18,7 +18,7 @@ from stagewise.storage.footprint import MIN_DELTA_COUNT, MIN_LARGE_REPLICA_BYTES
 from stagewise.training.state import StageState
 from stagewise.transport.host import Disk
 from stagewise.verifier.scheduling.download_limiter import DownloadLimiter
-from stagewise.verifier.scheduling.link import Queue, WorkerLink
+from stagewise.verifier.scheduling.link import Queue, Route, WorkerLink
 from stagewise.verifier.scheduling.replica_download import ReplicaDownload
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 
@@ -67,6 +67,7 @@ class ReplicaFeed:
         self._download: ReplicaDownload | None = None
         self._download_expiry = 0
         self._limiter = DownloadLimiter()
+        self.create_route: Callable[[WeightsDelta], Route | None] = lambda delta: None
 
     @property
     def replica_hash(self) -> str:
@@ -92,6 +93,9 @@ class ReplicaFeed:
             del self._deltas[next(iter(self._deltas))]
         if self._download is not None and not self._can_reach_newest(self._download.replica_hash):
             self._download = None
+
+    def find_delta(self, base_hash: str) -> WeightsDelta | None:
+        return self._deltas.get(base_hash)
 
     def get_download_blob(self) -> BlobId | None:
         return self._download.blob_id if self._download else None
@@ -150,13 +154,14 @@ class ReplicaFeed:
         if self._get_attempt_number() < link.last_admitted_attempt + self._retained_count:
             size = timing.compute_slice_size(timing.downlink)
         *offsets, last_offset = range(0, len(delta.delta), size)
+        route, cost = self.create_route(delta), RequestCost(RequestKind.TRANSFER, size)
         for offset in offsets:
             part = DeltaPart(offset, delta.delta[offset : offset + size])
-            link.send_request(part, Done, RequestCost(RequestKind.TRANSFER, size), Queue.WEIGHTS)
+            link.send_request(part, Done, cost, Queue.WEIGHTS, route=route)
         last = msgspec.structs.replace(delta, delta=delta.delta[last_offset:], offset=last_offset)
         cost = RequestCost(RequestKind.WEIGHTS, len(last.delta))
         start_time, is_queued = asyncio.get_running_loop().time(), bool(link.pending)
-        reply = link.send_request(last, Done, cost, Queue.WEIGHTS)
+        reply = link.send_request(last, Done, cost, Queue.WEIGHTS, route=route)
         if not offsets:
             reply.add_done_callback(
                 lambda _: timing.record_download(len(last.delta), start_time, is_queued)
