@@ -209,7 +209,9 @@ class _Channel(FrameProtocol):
     def _write_slices(self, data: bytes | bytearray | memoryview) -> None:
         if not data or self._transport.is_closing():
             return
-        if not self._backlog and len(data) <= _WRITE_BYTES:
+        # Each write would wake the thread of a `TlsTransport`, which takes its own slices.
+        is_whole = len(data) <= _WRITE_BYTES or isinstance(self._transport, TlsTransport)
+        if is_whole and not self._backlog:
             self._write_transport(data)
         else:
             view, was_idle = memoryview(data), not self._backlog

@@ -19,6 +19,8 @@ from collections.abc import Callable
 
 MIN_THREADED_BYTES = 128 * 1024
 RECORD_BYTES = 16 * 1024
+WRITE_BYTES = 256 * 1024
+"""Encrypted in one call. A send queue shows its progress in such slices."""
 # A thread reports an incomplete frame this often, so that the connection does not look silent.
 _PROGRESS_SECONDS = 0.1
 _WOULD_BLOCK_ERRORS = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -160,7 +162,7 @@ class TlsTransport(asyncio.Transport):
         if is_corked:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
         try:
-            size = self._socket.write(queue[0])
+            size = self._socket.write(queue[0][:WRITE_BYTES])
         except _WOULD_BLOCK_ERRORS:
             return False
         finally:
