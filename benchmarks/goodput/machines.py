@@ -17,7 +17,7 @@ from stagewise.transport.authority import (
     save_credentials,
 )
 
-COORDINATOR_PORT_OFFSET = 100
+COORDINATOR_PORT_OFFSET, RELAY_PORT_OFFSET = 100, 200
 
 
 def add_machine_options(parser: argparse.ArgumentParser, is_required: bool) -> None:
@@ -34,13 +34,21 @@ def add_machine_options(parser: argparse.ArgumentParser, is_required: bool) -> N
     parser.add_argument("--port", type=int, default=9000)
 
 
-def assign_addresses(config: RunConfig, machines: list[str], first_port: int) -> RunConfig:
+def assign_addresses(
+    config: RunConfig, machines: list[str], first_port: int, spread: int = 0
+) -> RunConfig:
+    """The last `spread` machines get only workers, unless they are all."""
+    hosts = machines[: len(machines) - spread] or machines
+
     def list_addresses(count: int, port: int) -> tuple[str, ...]:
-        return tuple(f"{machines[index % len(machines)]}:{port + index}" for index in range(count))
+        return tuple(f"{hosts[index % len(hosts)]}:{port + index}" for index in range(count))
+
+    relay_count = config.model.stage_count * config.local.relays_per_stage
 
     cluster = replace(
         config.cluster,
         verifiers=list_addresses(get_verifier_count(config), first_port),
+        relays=list_addresses(relay_count, first_port + RELAY_PORT_OFFSET),
         coordinators=list_addresses(
             config.local.coordinator_count, first_port + COORDINATOR_PORT_OFFSET
         ),
@@ -54,7 +62,7 @@ def assign_addresses(config: RunConfig, machines: list[str], first_port: int) ->
 def get_machine_index(spec: NodeSpec, config: RunConfig, machine_count: int, spread: int) -> int:
     number = int(spec.name.rpartition("-")[2])
     if spec.role != "worker":
-        return number % machine_count
+        return number % (machine_count - spread or machine_count)
     if spread == 0:
         return spec.stage_index % machine_count
     position = spec.stage_index * config.local.workers_per_stage + number

@@ -5,8 +5,8 @@ Start it on every machine with the same options, apart from `--index`:
     python benchmarks/goodput/multi_machine.py --machines a,b,c,d --index 0 --secret TEXT --new \\
         --run-dir DIR --preset home --steps 50 --attack mixed,count=48
 
-Trusted node `i` runs on machine `i` modulo the machine count. A stage's workers run on its
-verifier's machine, or with `--spread-workers N` on the last N machines. Without `--new`, a machine
+Each trusted role takes the machines in turn. A stage's workers run on its verifier's machine, or
+with `--spread-workers N` on the last N machines, which get nothing else. Without `--new`, a machine
 rejoins the run. Machine 0 prints the JSON line of `goodput.py`. `kernel_links.py` describes
 `--kernel-links`.
 """
@@ -160,7 +160,7 @@ def main() -> None:
     options = parse_options()
     overrides = [f"training.step_count={options.steps}", *options.set]
     config = load_config(preset=options.preset, overrides=overrides)
-    config = assign_addresses(config, options.machines, options.port)
+    config = assign_addresses(config, options.machines, options.port, options.spread_workers)
     run_directory = RunDirectory(options.run_dir.resolve())
     with contextlib.ExitStack() as stack:
         lock_descriptor = stack.enter_context(lock_run_directory(run_directory))
