@@ -32,11 +32,14 @@ def route_delta(
         except (RequestError, ConnectionError) as error:
             reply = Failure("disconnected", str(error))
         if not isinstance(reply, Failure):
+            # The verifier's own link is too busy to show the worker's downlink.
+            link.timing.record_download(message.size, start_time, is_queued)
             return Done()
         if reply.code != "disconnected":
             raise RequestError(reply.code, reply.detail)
         return await _repeat_request(link, number, request, max_reply_bytes)
 
+    start_time, is_queued = asyncio.get_running_loop().time(), len(link.pending) > 1
     link.connection.notify(ExpectRequest(number))
     header = (
         replace(request, content=_EMPTY)

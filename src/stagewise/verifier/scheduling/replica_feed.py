@@ -150,11 +150,12 @@ class ReplicaFeed:
     def _send_delta(self, link: WorkerLink, delta: WeightsDelta) -> asyncio.Future[Done | None]:
         link.replica_hashes = [delta.replica_hash, *link.replica_hashes][: delta.retained_count]
         # Only a worker with admitted work has hand-offs that must pass between the parts.
-        size, timing = len(delta.delta), link.timing
-        if self._get_attempt_number() < link.last_admitted_attempt + self._retained_count:
+        # On a relay's link, a part also measures the downlink better than the whole.
+        size, timing, route = len(delta.delta), link.timing, self.create_route(delta)
+        if route or self._get_attempt_number() < link.last_admitted_attempt + self._retained_count:
             size = timing.compute_slice_size(timing.downlink)
         *offsets, last_offset = range(0, len(delta.delta), size)
-        route, cost = self.create_route(delta), RequestCost(RequestKind.TRANSFER, size)
+        cost = RequestCost(RequestKind.TRANSFER, size)
         for offset in offsets:
             part = DeltaPart(offset, delta.delta[offset : offset + size])
             link.send_request(part, Done, cost, Queue.WEIGHTS, route=route)
@@ -162,7 +163,7 @@ class ReplicaFeed:
         cost = RequestCost(RequestKind.WEIGHTS, len(last.delta))
         start_time, is_queued = asyncio.get_running_loop().time(), bool(link.pending)
         reply = link.send_request(last, Done, cost, Queue.WEIGHTS, route=route)
-        if not offsets:
+        if not (offsets or route):
             reply.add_done_callback(
                 lambda _: timing.record_download(len(last.delta), start_time, is_queued)
             )
