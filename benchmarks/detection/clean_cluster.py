@@ -32,6 +32,7 @@ from stagewise.files import write_json
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.messages import NodeSpec
 from stagewise.launcher.topology import create_node_specs
+from stagewise.launcher.traffic import TrafficMeter
 from stagewise.storage.files import read_records
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.testing.harness.faults import MAX_OFFLINE_SECONDS
@@ -159,6 +160,7 @@ class ClusterShard(DisturbedCluster):
             for spec in create_node_specs(config, authority, attacks={})
             if machines.get_machine_index(spec, config, len(options.machines), 0) == options.index
         }
+        self._traffic = TrafficMeter(self.run_directory, self.nodes.values(), 0)
 
 
 def summarize_work(state: LedgerState) -> dict[str, int]:

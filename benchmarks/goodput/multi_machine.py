@@ -38,6 +38,7 @@ from stagewise.launcher.resources import lock_run_directory
 from stagewise.launcher.summary import create_summary
 from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs
+from stagewise.launcher.traffic import TrafficMeter
 from stagewise.storage.errors import LogDamagedError
 from stagewise.transport.peers import parse_address
 
@@ -172,6 +173,7 @@ def main() -> None:
         specs = select_node_specs(all_specs, config, options)
         if options.kernel_links:
             create_kernel_links(config, specs, options, stack)
+        TrafficMeter(run_directory, specs, 0)  # The nodes count their bytes in its file.
         raise_open_file_limit()
         supervisor = Supervisor(run_directory, specs, lock_descriptor)
         stack.callback(supervisor.close)
