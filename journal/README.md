@@ -259,6 +259,7 @@ Superseded by [Muon with one rational function](rational-muon.md):
 
 ## Data and the held-out loss
 
+- [Two kinds of stored runs lost something in the upgrade](released-data-was-not-read-whole.md)
 - [The held-out part is selected by content](held-out-split-by-content.md)
 
 Up to release 0.5.0:
@@ -409,6 +410,9 @@ Superseded by [Hash audits](hash-audits.md):
 
 ## Commands, settings and deployment
 
+- [Each node has only its own key](credentials.md)
+- [Phases with the same workers](phases.md)
+- [Removing verifiers](removing-verifiers.md)
 - [Invitations in the ledger](invitations-in-the-ledger.md)
 - [A new key outdated every run file's history](settings-history-across-releases.md)
 

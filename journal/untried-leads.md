@@ -44,7 +44,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - With etcd's replies delayed by 2.6 s, `status` once said `stalled` in most samples while steps committed, and kept the earlier step time for a minute.
 - An added verifier may not make waiting settings fit, because the placement uses the settings in force.
 - `revoke`, and Ctrl-C during the second step of `evict`, give no advice to repeat the command.
-- `resume` just after a restore may discard settings that still wait for the verifiers' capacity.
 - Once, on loaded cores, commits resumed 23 s after a rollback that had waited for a failover.
 - A verifier in a container that keeps restarting starts a new epoch each time, which could end every long step.
 - One verifier with a disk from before a restore may block the next election, although a majority is up.
