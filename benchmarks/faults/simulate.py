@@ -26,6 +26,7 @@ from stagewise.testing.simulator.operations_scenarios import (
     TurnoverSimulation,
     WorkerLinkSimulation,
 )
+from stagewise.testing.simulator.pin_scenario import PinSimulation
 from stagewise.testing.simulator.relay_scenarios import RelayLossSimulation, RelaySimulation
 from stagewise.testing.simulator.simulation import Simulation
 
@@ -41,6 +42,7 @@ SCENARIOS = {
     "relays": RelaySimulation,
     "relay-loss": RelayLossSimulation,
     "restore": RestoreSimulation,
+    "pins": PinSimulation,
     "removal": RemovalSimulation,
     "rotation": RotationSimulation,
 }

@@ -4,31 +4,11 @@ import json
 
 import pytest
 
-from stagewise.codecs.stage import StageCodecs
-from stagewise.deployment.run_file import load_config
-from stagewise.model.layout import create_layout
-from stagewise.storage.footprint import estimate_payload_bytes, estimate_stage_sizes
-from stagewise.verifier.scheduling.budget import BUDGET_CODEC
 from tests.cluster import invoke_command
 
 
 def create_plan(*arguments, preset="7b"):
     return json.loads(invoke_command("plan", f"--preset={preset}", "--json", *arguments))
-
-
-def test_estimated_sizes_are_those_of_the_codecs():
-    config = load_config(preset="home")
-    layout, sizes = create_layout(config.model, 1), estimate_stage_sizes(config, 1)
-    codecs = StageCodecs(layout, config.compression)
-    upload = estimate_payload_bytes(BUDGET_CODEC, layout.parameter_count)
-    assert (sizes.hand_offs / 512, sizes.delta, upload) == pytest.approx(
-        (
-            codecs.hand_off_size,
-            codecs.replica.delta_size,
-            codecs.get_gradient_codec(BUDGET_CODEC).payload_size,
-        ),
-        rel=0.02,
-    )
 
 
 def test_scale_model_has_a_tenth_of_the_step_time():

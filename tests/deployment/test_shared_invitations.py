@@ -13,8 +13,11 @@ from safetensors.torch import load_file
 import stagewise
 from stagewise.deployment.errors import EXIT_EVICTED, DeploymentError
 from stagewise.deployment.expiry import resolve_expiry
+from stagewise.deployment.invitations import issue_invitations, list_invitations
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.storage import LedgerPosition
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.transport.authority import save_credentials
 from stagewise.transport.invitation import Ticket
 from stagewise.verifier.ticket_expiry import is_ticket_expired
 from tests.cluster import invoke_command
@@ -96,6 +99,20 @@ def test_expired_invitation_enrols_nobody_and_its_worker_outlasts_a_restore(tmp_
         assert "expired on" in read_refusal(machines, "late", unused)
         shutil.rmtree(machines.operator / "invitations")
         assert list_states(run, "short") == ["used", "expired"]
+
+
+def test_released_invitation_is_unused_until_a_rotation(tmp_path):
+    release = Path(__file__).parents[1] / "compatibility" / "releases" / "0.5.0"
+    run_directory = RunDirectory(shutil.copytree(release, tmp_path / "run"))
+
+    def list_stored_states():
+        return [item.state for item in list_invitations(run_directory, LedgerState())]
+
+    assert list_stored_states() == ["unused"]
+    rotated = run_directory.load_authority().rotate_secret()
+    save_credentials(run_directory.get_credentials_directory("operator"), rotated)
+    issue_invitations(run_directory, 1, None, "")
+    assert list_stored_states() == ["revoked", "unused"]
 
 
 def test_documented_bot_invites_and_the_client_evicts_and_exports(tmp_path, monkeypatch):

@@ -3,6 +3,7 @@
 import pytest
 
 from stagewise.testing.simulator import operations_scenarios as scenarios
+from stagewise.testing.simulator.pin_scenario import PinSimulation
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
@@ -20,3 +21,7 @@ pytestmark = pytest.mark.usefixtures("single_thread")
 )
 def test_steps_commit_after_each_episode(simulation_type, seed):
     assert simulation_type(seed).run().counts["Commit"] >= 8
+
+
+def test_pinned_steps_are_rebuilt_after_faults():
+    assert PinSimulation(0).run().counts["checked_pin"] >= 1

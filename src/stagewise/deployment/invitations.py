@@ -57,6 +57,7 @@ class _BatchFile(msgspec.Struct, frozen=True):
     label: str
     invitation_ids: list[str]
     expiry_unix_time: int | None = None
+    ticket_key: bytes = b""
     format_version: Literal[1] = 1
 
 
@@ -109,7 +110,8 @@ def issue_invitations(
     authority = run_directory.load_authority()
     invitation_ids = [secrets.token_hex(12) for _ in range(count)]
     path = run_directory.invitations_directory / f"{invitation_ids[0]}.json"
-    write_json(path, _BatchFile(unix_time, label, invitation_ids, expiry_time))
+    ticket_key = authority.ticket_keys.public_key
+    write_json(path, _BatchFile(unix_time, label, invitation_ids, expiry_time, ticket_key))
     record_invitations(run_directory)
     trust_time = int(unix_time) if is_trusted else 0
     invitations = (
@@ -142,7 +144,11 @@ def copy_invitation_batches(
     """Give the invitations of a run to its next phase, whose start records them."""
     for batch in (*ledger.invitation_batches.values(), *_read_unrecorded_batches(source, ledger)):
         content = _BatchFile(
-            batch.unix_time, batch.label, list(batch.invitation_ids), batch.expiry_unix_time
+            batch.unix_time,
+            batch.label,
+            list(batch.invitation_ids),
+            batch.expiry_unix_time,
+            batch.ticket_key,
         )
         write_json(output.invitations_directory / f"{batch.invitation_ids[0]}.json", content)
 
@@ -160,14 +166,16 @@ def get_invitations(run_directory: RunDirectory, allows_outdated: bool) -> list[
 def list_invitations(run_directory: RunDirectory, ledger: LedgerState) -> list[InvitationStatus]:
     """Return the invitations of `ledger` and `run_directory`, oldest first."""
     batches = *ledger.invitation_batches.values(), *_read_unrecorded_batches(run_directory, ledger)
-    statuses, now = {}, time.time()
+    statuses, now, valid_keys = {}, time.time(), _read_valid_keys(run_directory)
     for batch in sorted(batches, key=lambda batch: (batch.unix_time, batch.first_line_number)):
         expiry = batch.expiry_unix_time
         for number, item in enumerate(batch.invitation_ids, batch.first_line_number):
             status = InvitationStatus(
                 item, "unused", None, batch.unix_time, number, batch.label, expiry
             )
-            if expiry is not None and now >= expiry:
+            if valid_keys and batch.ticket_key not in valid_keys:
+                status.state = "revoked"
+            elif expiry is not None and now >= expiry:
                 status.state = "expired"
             statuses[item] = status
     worker_ids = ledger.get_invitation_workers()
@@ -240,6 +248,15 @@ def resolve_invitation_ids(
     return list(dict.fromkeys(invitation_ids))
 
 
+def _read_valid_keys(run_directory: RunDirectory) -> set[bytes]:
+    """Return the values of `ticket_key` that no rotation has replaced, if that is known."""
+    try:
+        keys = run_directory.load_authority().ticket_keys
+    except DeploymentError:
+        return set()
+    return {keys.public_key, b""} if keys.hmac_key else {keys.public_key}
+
+
 def _select_by_label(statuses: Iterable[InvitationStatus], label: str) -> list[str]:
     """An empty `label` is refused, because an unset shell variable would select many."""
     if not (key := label.strip().casefold()):
@@ -270,6 +287,7 @@ def _read_unrecorded_batches(
                 group,
                 stored.expiry_unix_time,
                 1 + index * MAX_RECORD_ID_COUNT,
+                stored.ticket_key,
             )
             for index, group in enumerate(split_invitation_ids(stored.invitation_ids))
             if group[0] not in ledger.invitation_batches

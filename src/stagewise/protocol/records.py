@@ -206,6 +206,8 @@ class InvitationBatch(Record, frozen=True):
     expiry_unix_time: int | None = None
     first_line_number: int = 1
     """In the output of `stagewise invite`, which can span several records."""
+    ticket_key: bytes = b""
+    """The public key of the tickets, or empty for those of releases up to 0.5.0."""
 
 
 class Enrolment(Record, frozen=True):

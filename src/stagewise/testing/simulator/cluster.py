@@ -17,7 +17,14 @@ from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import Genesis, Record
-from stagewise.protocol.status import Applied, EvictWorker, GetStatus, RemoveVerifiers, RunStatus
+from stagewise.protocol.status import (
+    Applied,
+    EvictWorker,
+    GetStatus,
+    RemoveVerifiers,
+    RunStatus,
+    SetPinned,
+)
 from stagewise.relay.node import run_relay
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
@@ -43,6 +50,7 @@ _REJOIN_SECONDS = 3.0
 _REPLY_TYPES: dict[type[Message], type[Message]] = {
     EvictWorker: Done,
     RemoveVerifiers: Done,
+    SetPinned: Done,
     GetStatus: RunStatus,
 }
 
