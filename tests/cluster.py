@@ -18,7 +18,7 @@ from click.testing import CliRunner
 
 from stagewise.cli.main import main
 from stagewise.config import RunConfig
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.launcher.cluster import LocalCluster
 
 STAGEWISE_COMMAND = (sys.executable, "-m", "stagewise")

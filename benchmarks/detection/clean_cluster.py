@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from benchmarks.detection.clean_run import SCHEDULE
 from benchmarks.goodput import machines
 from stagewise.config import RunConfig
-from stagewise.deployment import trusted_nodes
+from stagewise.deployment.nodes import trusted_nodes
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.launcher.cluster import LocalCluster

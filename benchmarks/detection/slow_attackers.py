@@ -13,7 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.launcher.attackers import read_attack_plan
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.summary import create_summary

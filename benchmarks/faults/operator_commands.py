@@ -14,9 +14,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from stagewise.audit.run import audit_run
-from stagewise.deployment.backup import restore_backup
+from stagewise.deployment.access.provisioning import update_run_files
+from stagewise.deployment.backups.backup import restore_backup
 from stagewise.deployment.control import STATUS_TIMEOUT_SECONDS, NoLeaderError, call_leader
-from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.status import GetStatus, RunStatus

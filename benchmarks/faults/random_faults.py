@@ -23,7 +23,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.faults.operator_commands import OPERATOR_OVERRIDES, RandomOperator, check_backups
-from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.testing.history.checker import count_attempts_to_evict
 from tests.cluster import run_command

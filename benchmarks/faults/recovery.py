@@ -20,8 +20,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from stagewise.dashboard.monitor import EVENT_LOG_FILE_NAME
-from stagewise.deployment.run_file import load_config
-from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.protocol.records import Commit, Record, Refusal
 from stagewise.protocol.status import RunStatus

@@ -6,7 +6,7 @@ import hashlib
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
-from stagewise.deployment.provisioning import provision_run
+from stagewise.deployment.access.provisioning import provision_run
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.files import replace_file
 from stagewise.launcher.heap import get_memory_limit

@@ -28,9 +28,9 @@ from machines import add_machine_options, assign_addresses, get_machine_index, p
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import load_config
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import AttackPlan, extend_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeSpec

@@ -25,7 +25,7 @@ from pathlib import Path
 
 from benchmarks.goodput.kernel_links import CLONE_NEWNET, run_batch
 from benchmarks.goodput.virtual.synthetic import SyntheticEngine
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Message

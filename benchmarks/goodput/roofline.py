@@ -2,7 +2,7 @@
 
     python benchmarks/goodput/roofline.py --set local.verifier_mbit=1000
 
-Prints the terms of `stagewise.deployment.roofline`, in seconds of the 7B run and for the links
+Prints the terms of `planning.roofline`, in seconds of the 7B run and for the links
 that `stagewise local` draws from the seed. `stagewise plan` uses the same model.
 """
 
@@ -11,8 +11,8 @@ import json
 
 from mixed_links import draw_mixed_link
 
-from stagewise.deployment.roofline import Scenario, compute_roofline
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.planning.roofline import Scenario, compute_roofline
 from stagewise.launcher.topology import get_verifier_count
 
 

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.protocol.records import Commit
 from stagewise.storage.files import read_records

@@ -20,7 +20,7 @@ import numpy as np
 import torch
 
 import stagewise
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
 

@@ -25,7 +25,7 @@ from torch.utils._pytree import tree_leaves
 
 from benchmarks.kernels.gpu import step
 from stagewise.codecs.stage import StageCodecs
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
 from stagewise.model.memory import estimate_share_bytes

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.launcher.cluster import LocalCluster
 
 SAMPLE_INTERVAL_SECONDS = 3.0

@@ -84,7 +84,7 @@ def run_node(directory: Path, index: int) -> None:
 
 
 def run_attacker(run_directory: RunDirectory, name: str, invitation: str, attack: str) -> int:
-    from stagewise.deployment.logs import configure_logging
+    from stagewise.deployment.nodes.logs import configure_logging
     from stagewise.files import create_directory
     from stagewise.launcher.messages import NodeSpec, WorkerSpec
     from stagewise.launcher.node_process import run_worker_process

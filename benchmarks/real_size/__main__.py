@@ -29,7 +29,7 @@ import psutil
 from benchmarks.real_size.timers import read_traffic, summarize_durations
 from stagewise.config import MAX_STEPS_IN_FLIGHT
 from stagewise.deployment.control import start_run
-from stagewise.deployment.requirements import estimate_requirements
+from stagewise.deployment.planning.requirements import estimate_requirements
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.storage.files import read_state

@@ -5,8 +5,8 @@ import math
 
 from benchmarks.real_size.workers import Replies
 from stagewise.codecs.stage import StageCodecs
-from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.transfers.blob_transfer import transfer_blobs
 from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Done, Message

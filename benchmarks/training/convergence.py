@@ -20,7 +20,7 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import DEFAULT_SAMPLE_COUNT
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_validation_loss

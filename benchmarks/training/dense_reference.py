@@ -11,7 +11,7 @@ import time
 
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import DEFAULT_SAMPLE_COUNT
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.reference import compute_validation_loss
 from stagewise.training.single_process import SingleProcessTrainer
 

@@ -13,13 +13,13 @@ from pathlib import Path
 from typing import Literal, ParamSpec, TypeVar
 
 from stagewise.data.errors import DataError
-from stagewise.deployment import invitations
+from stagewise.deployment.access import invitations
+from stagewise.deployment.access.exclusions import store_eviction
+from stagewise.deployment.access.expiry import Expiry
 from stagewise.deployment.control import call_leader, get_run_status
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.exclusions import store_eviction
-from stagewise.deployment.expiry import Expiry
-from stagewise.deployment.object_store import parse_location
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.transfers.object_store import parse_location
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import EvictWorker, RunStatus, WorkerStatus
@@ -132,7 +132,7 @@ class Run:
         allows_outdated: bool = False,
     ) -> int:
         """Like `stagewise export`. Return the number of steps that the model has been trained."""
-        from stagewise.deployment.export import export_step
+        from stagewise.deployment.exports.export import export_step
 
         try:
             location = parse_location(os.fspath(output))

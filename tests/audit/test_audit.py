@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from stagewise.cli.formatting import format_ranges
 from stagewise.codecs.replica import hash_weights
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.model.layout import create_layout
 from stagewise.protocol.records import Commit, StepRoutes, Voters
 from stagewise.storage.blob_id import get_blob_path

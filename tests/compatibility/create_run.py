@@ -13,9 +13,9 @@ from importlib.metadata import version
 from pathlib import Path
 
 from stagewise.data.sampler import Sampler
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
+from stagewise.deployment.nodes.volunteer import KEY_FILE_NAME
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
-from stagewise.deployment.volunteer import KEY_FILE_NAME
 from stagewise.files import write_json
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.summary import create_summary

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.data.sampler import Sampler
-from stagewise.deployment.lineage import TRAINED_DATA_FILE_NAME, read_lineage
-from stagewise.deployment.rendering import render_run_file
+from stagewise.deployment.configuration.rendering import render_run_file
+from stagewise.deployment.phases.lineage import TRAINED_DATA_FILE_NAME, read_lineage
 from stagewise.deployment.run_data import extend_lineage, prepare_sampler
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.data_records import DataVersion

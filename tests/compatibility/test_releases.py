@@ -10,10 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.codecs.replica import hash_weights
+from stagewise.deployment.configuration.run_file import load_config, read_settings
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
+from stagewise.deployment.nodes.volunteer import KEY_FILE_NAME, read_invitation
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import load_config, read_settings
-from stagewise.deployment.stored_status import read_longest_ledger
-from stagewise.deployment.volunteer import KEY_FILE_NAME, read_invitation
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.model.huggingface import load_checkpoint_weights

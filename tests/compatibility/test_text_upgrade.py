@@ -5,8 +5,8 @@ import json
 import re
 import shutil
 
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.transport.peers import get_node_addresses
 from tests.cluster import run_command

@@ -6,8 +6,8 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from stagewise.data.sampler import Sampler
 from stagewise.data.version import check_data_version
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_data import open_sampler
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.protocol.records import Epoch
 from tests.storage.records import create_commit, create_first_records, create_state
 

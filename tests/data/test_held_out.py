@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from stagewise.data import content_hash, segments
 from stagewise.data.errors import NoHeldOutDataError
 from stagewise.data.sampler import Sampler
-from stagewise.deployment.config_warnings import find_config_warnings
+from stagewise.deployment.configuration.config_warnings import find_config_warnings
 from stagewise.protocol.records import Rollback
 from tests.data.corpora import create_config, write_megatron_file, write_nanogpt_file
 from tests.data.revisions import Run, list_ngrams, read_held_out_part, read_training_pass

@@ -19,7 +19,7 @@ from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import load_tokenizer
 from stagewise.data.version import check_data_version
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.protocol.data_records import DataVersion
 from tests.cluster import invoke_command
 from tests.data.corpora import create_config, write_nanogpt_file, write_tokenizer

@@ -6,7 +6,7 @@ import signal
 from click.testing import CliRunner
 
 from stagewise.cli.main import main
-from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import invoke_command

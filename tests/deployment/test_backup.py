@@ -6,9 +6,9 @@ import shutil
 
 import pytest
 
-from stagewise.deployment.blob_transfer import transfer_blobs
-from stagewise.deployment.quorum_read import read_current_state
+from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.transfers.blob_transfer import transfer_blobs
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.files import read_blob, read_state
 from stagewise.verifier.node import DISK_CHECK_SECONDS
@@ -46,7 +46,9 @@ def test_backup_succeeds_if_garbage_collection_precedes_every_lease(tmp_path, mo
         machines.start_run()
         machines.start_worker("worker", machines.create_invitation())
         reported_count = machines.wait_for_more_steps(3)["committed_step_count"]
-        monkeypatch.setattr("stagewise.deployment.backup.transfer_blobs", transfer_after_collection)
+        monkeypatch.setattr(
+            "stagewise.deployment.backups.backup.transfer_blobs", transfer_after_collection
+        )
         invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
         state = read_state(tmp_path / "backup")
         assert state.committed_step_count >= reported_count

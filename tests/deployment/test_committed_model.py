@@ -12,10 +12,10 @@ from stagewise.codecs.replica import hash_weights
 from stagewise.config import DataConfig, DataSource
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import open_committed_model
-from stagewise.deployment.quorum_read import open_ledger
-from stagewise.deployment.rendering import render_run_file
+from stagewise.deployment.configuration.rendering import render_run_file
+from stagewise.deployment.ledger.quorum_read import open_ledger
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.model.layout import create_layout
 from stagewise.protocol.records import Commit
 from stagewise.storage.blob_id import get_blob_path

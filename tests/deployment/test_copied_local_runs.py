@@ -4,7 +4,7 @@ import json
 import shutil
 
 from stagewise.audit.run import audit_run
-from stagewise.deployment.quorum_read import read_current_state
+from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.maintenance import run_trusted_nodes

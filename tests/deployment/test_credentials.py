@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from stagewise.deployment import rotation
+from stagewise.deployment.access import rotation
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import MirrorStatus, RequestPromise

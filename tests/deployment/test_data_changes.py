@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from stagewise.data.errors import DataError
-from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from tests.cluster import invoke_command, run_command, start_cluster
 from tests.deployment.machines import Machines
 

@@ -2,7 +2,7 @@
 
 import sys
 
-from stagewise.deployment.quorum_read import read_current_state
+from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.model.layout import create_layout
 from stagewise.worker.memory import estimate_host_bytes

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.config import VerificationConfig
-from stagewise.deployment.inheritance import create_inheritance
-from stagewise.deployment.succession import SIZE_MARGIN
+from stagewise.deployment.phases.inheritance import create_inheritance
+from stagewise.deployment.phases.succession import SIZE_MARGIN
 from stagewise.detection.membership import create_initial_members
 from stagewise.detection.state import DetectorState
 from stagewise.detection.worker_record import WorkerRecord, decode_record, encode_record

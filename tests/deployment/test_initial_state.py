@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from stagewise.coordinator.rollback import check_checkpoint_copies
 from stagewise.deployment.control import PENDING_START
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.storage.errors import RecordError
 from tests.cluster import invoke_command, run_command
 from tests.deployment.machines import Machines, wait_until

@@ -1,6 +1,6 @@
 """`stagewise evict` needs the leader twice: for the eviction, and for the stored ban."""
 
-from stagewise.deployment import exclusions
+from stagewise.deployment.access import exclusions
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
 

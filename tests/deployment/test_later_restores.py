@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
-from stagewise.deployment.launch_settings import lower_quorum, read_launch_settings
-from stagewise.deployment.provisioning import provision_run
+from stagewise.deployment.access.provisioning import provision_run
+from stagewise.deployment.configuration.launch_settings import lower_quorum, read_launch_settings
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Enrolment, Genesis, Restore, WorkerIdentity
 from stagewise.storage.files import read_records

@@ -4,7 +4,7 @@ import socket
 import pytest
 
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.listening import choose_listen_address
+from stagewise.deployment.nodes.listening import choose_listen_address
 from tests.resolver import MockResolver, needs_ipv6
 
 

@@ -5,8 +5,8 @@ import pytest
 
 from stagewise.cli.main import COMMAND_SUMMARIES, main
 from stagewise.cli.options import LocalPath
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.run_file import load_config
 from stagewise.files import check_local_path
 from tests.cluster import invoke_command
 

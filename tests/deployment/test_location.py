@@ -6,8 +6,8 @@ import socket
 
 import pytest
 
-from stagewise.deployment import location
-from stagewise.deployment.location import SystemLocator, locate_node
+from stagewise.deployment.nodes import location
+from stagewise.deployment.nodes.location import SystemLocator, locate_node
 from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines, wait_until

@@ -9,8 +9,8 @@ import pytest
 
 import stagewise
 from stagewise.deployment.errors import EXIT_EVICTED, DeploymentError
-from stagewise.deployment.object_store import ObjectDirectory, parse_location
-from stagewise.deployment.staging import stage_output
+from stagewise.deployment.transfers.object_store import ObjectDirectory, parse_location
+from stagewise.deployment.transfers.staging import stage_output
 from tests.cluster import invoke_command, start_cluster
 from tests.deployment.machines import Machines
 from tests.object_store import bucket_url, open_store  # noqa: F401
@@ -18,7 +18,7 @@ from tests.object_store import bucket_url, open_store  # noqa: F401
 KILLED_COMMAND = """
 import os, sys
 from stagewise.cli.main import main
-from stagewise.deployment.object_store import ObjectDirectory
+from stagewise.deployment.transfers.object_store import ObjectDirectory
 
 def upload_or_die(self, source, name, upload_file=ObjectDirectory.upload_file):
     os.kill(os.getpid(), 9) if sys.argv[1] in name else upload_file(self, source, name)

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig, RunConfig
 from stagewise.coordinator.status import create_run_status
-from stagewise.deployment import quorum_read
+from stagewise.deployment.access.provisioning import provision_bundles, provision_run
 from stagewise.deployment.control import NoLeaderError, _call_coordinators, call_leader
-from stagewise.deployment.provisioning import provision_bundles, provision_run
-from stagewise.deployment.quorum_read import LedgerView, open_ledger
+from stagewise.deployment.ledger import quorum_read
+from stagewise.deployment.ledger.quorum_read import LedgerView, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.base import Done, RequestError

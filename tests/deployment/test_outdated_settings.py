@@ -5,11 +5,11 @@ import shutil
 
 import pytest
 
-from stagewise.deployment.arguments import resolve_arguments
+from stagewise.deployment.access.provisioning import provision_run
+from stagewise.deployment.configuration.arguments import resolve_arguments
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import load_config
 from stagewise.launcher.cluster import read_existing_config
 from stagewise.protocol.records import Epoch, Genesis, Settings
 from stagewise.protocol.settings import REVISION_KEY, get_shared_settings

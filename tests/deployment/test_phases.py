@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from stagewise.deployment import succession
+from stagewise.deployment.phases import succession
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import invoke_command

@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from stagewise.deployment.quorum_read import read_current_state
+from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
 from tests.cluster import invoke_command, run_command, start_cluster
 from tests.deployment.machines import Machines, wait_until

@@ -7,8 +7,8 @@ import itertools
 import pytest
 
 from stagewise.config import ClusterConfig, ModelConfig
-from stagewise.deployment.ledger_copies import LedgerCopy
-from stagewise.deployment.quorum_read import LedgerView
+from stagewise.deployment.ledger.ledger_copies import LedgerCopy
+from stagewise.deployment.ledger.quorum_read import LedgerView
 from stagewise.protocol.records import Epoch, Genesis, Pause
 from stagewise.protocol.storage import CoordinatorStatus
 from stagewise.protocol.topology import NodeLocation

@@ -1,6 +1,6 @@
 """A backup whose first attempt fails copies a later step."""
 
-from stagewise.deployment import backup
+from stagewise.deployment.backups import backup
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.files import read_state
 from tests.cluster import invoke_command

@@ -6,7 +6,10 @@ import msgspec
 import pytest
 
 from stagewise.deployment import control
-from stagewise.deployment.reported_position import read_reported_position, store_reported_position
+from stagewise.deployment.ledger.reported_position import (
+    read_reported_position,
+    store_reported_position,
+)
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Epoch, Pause, Restore, Revocation, Rollback
 from stagewise.storage.completeness import MISSING_EVIDENCE_PREFIX

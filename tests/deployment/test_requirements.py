@@ -1,7 +1,7 @@
 import pytest
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.layout import create_layout
 from stagewise.storage.footprint import estimate_payload_bytes
 

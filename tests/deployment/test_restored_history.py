@@ -8,10 +8,10 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from stagewise.deployment.exclusions import read_exclusions
-from stagewise.deployment.quorum_read import read_current_state
+from stagewise.deployment.access.exclusions import read_exclusions
+from stagewise.deployment.backups.survivors import SurvivingExclusions
+from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.survivors import SurvivingExclusions
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.files import read_state

@@ -7,11 +7,11 @@ import msgspec
 import pytest
 
 from stagewise.config import RunConfig
-from stagewise.deployment.constraints import check_continuation
+from stagewise.deployment.configuration.constraints import check_continuation
+from stagewise.deployment.configuration.rendering import render_run_file
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.configuration.settings import flatten_config
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.rendering import render_run_file
-from stagewise.deployment.run_file import load_config
-from stagewise.deployment.settings import flatten_config
 from stagewise.model.layout import create_layout
 
 CLEAN_TEXT = '[training]\nstep_count = 50\n[compression]\nhand_off = "bfloat16"\n'

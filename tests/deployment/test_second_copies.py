@@ -1,7 +1,7 @@
 """`status` and `audit` report the retained files that a verifier lacks."""
 
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
 

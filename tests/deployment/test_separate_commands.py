@@ -13,8 +13,8 @@ import pytest
 from stagewise.cli.formatting import KERNEL_NOTICE
 from stagewise.deployment.control import get_run_status
 from stagewise.deployment.errors import EXIT_EVICTED, DeploymentError
+from stagewise.deployment.nodes.volunteer import open_identity, read_invitation
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.volunteer import open_identity, read_invitation
 from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import STAGEWISE_COMMAND, create_overrides, invoke_command
 from tests.deployment.machines import wait_until
@@ -176,8 +176,8 @@ def test_status_imports_no_numerical_library(tmp_path):
 @pytest.mark.parametrize(
     "module_names",
     [
-        "stagewise.deployment.trusted_nodes",
-        "stagewise.cli.init, stagewise.data.checks, stagewise.deployment.requirements",
+        "stagewise.deployment.nodes.trusted_nodes",
+        "stagewise.cli.init, stagewise.data.checks, stagewise.deployment.planning.requirements",
     ],
     ids=["coordinator", "init"],
 )

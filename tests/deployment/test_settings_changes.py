@@ -6,8 +6,8 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.records import Commit, Settings
 from stagewise.protocol.settings import STORED_RUN_DEFAULTS

@@ -11,9 +11,9 @@ import pytest
 from safetensors.torch import load_file
 
 import stagewise
+from stagewise.deployment.access.expiry import resolve_expiry
+from stagewise.deployment.access.invitations import issue_invitations, list_invitations
 from stagewise.deployment.errors import EXIT_EVICTED, DeploymentError
-from stagewise.deployment.expiry import resolve_expiry
-from stagewise.deployment.invitations import issue_invitations, list_invitations
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.storage import LedgerPosition
 from stagewise.storage.ledger_state import LedgerState

@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from stagewise.deployment import weight_sources
+from stagewise.deployment.transfers import weight_sources
 from stagewise.protocol.base import RequestError
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines, wait_until

@@ -2,9 +2,10 @@
 
 import functools
 
-from stagewise.deployment import control, quorum_read
+from stagewise.deployment import control
 from stagewise.deployment.control import call_leader
-from stagewise.deployment.ledger_copies import REPLY_TIMEOUT_SECONDS
+from stagewise.deployment.ledger import quorum_read
+from stagewise.deployment.ledger.ledger_copies import REPLY_TIMEOUT_SECONDS
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import RevokeInvitations, SetPaused

@@ -6,9 +6,9 @@ import shutil
 
 import pytest
 
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_data import open_sampler
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from tests.cluster import create_overrides, invoke_command, run_command
 
 

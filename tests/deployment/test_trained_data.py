@@ -14,10 +14,10 @@ from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
-from stagewise.deployment.lineage import read_lineage
-from stagewise.deployment.provisioning import provision_run
+from stagewise.deployment.access.provisioning import provision_run
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.phases.lineage import read_lineage
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import load_config
 from tests.cluster import (
     create_overrides,
     invoke_command,

@@ -10,8 +10,8 @@ import pytest
 
 from stagewise.config import ClusterConfig
 from stagewise.deployment.control import NoLeaderError, call_leader
-from stagewise.deployment.quorum_read import LedgerView, read_current_state
-from stagewise.deployment.reported_position import read_reported_position
+from stagewise.deployment.ledger.quorum_read import LedgerView, read_current_state
+from stagewise.deployment.ledger.reported_position import read_reported_position
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import Epoch

@@ -9,12 +9,12 @@ import numpy as np
 import pytest
 import tomlkit
 
-from stagewise.deployment.provisioning import provision_bundles
-from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.access.provisioning import provision_bundles
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.ledger.quorum_read import open_ledger
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_data import open_sampler
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import load_config
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.cluster import LocalCluster
 from tests.cluster import STAGEWISE_COMMAND, invoke_command, run_command
 from tests.data.revisions import open_run_sampler, read_held_out_part

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from stagewise.config import ClusterConfig
-from stagewise.deployment.volunteer import (
+from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
     KEY_FILE_NAME,
     find_last_state_directory,

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 
 
 def read_stored_blob(run_directory, blob_id):

@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import load_config
 from stagewise.launcher import resources
 from stagewise.launcher.attackers import AttackPlan, extend_attack_plan
 from stagewise.launcher.topology import create_node_specs

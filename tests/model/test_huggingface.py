@@ -13,7 +13,7 @@ import torch
 import transformers
 
 from stagewise.config import ModelConfig
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.files import replace_file
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config

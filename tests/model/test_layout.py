@@ -7,7 +7,7 @@ import pytest
 import torch
 
 from stagewise.config import ModelConfig, RunConfig
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import count_stage_layers, create_layout
 from stagewise.model.offloaded_sum import OffloadedSum

@@ -11,7 +11,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from stagewise.deployment import trusted_nodes
+from stagewise.deployment.nodes import trusted_nodes
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.messages import NodeSpec
 from stagewise.protocol.base import Message

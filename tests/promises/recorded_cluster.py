@@ -15,8 +15,8 @@ from stagewise.config import CompressionConfig
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import open_committed_model
 from stagewise.deployment.control import call_leader
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.attackers import read_attack_plan
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.model.initialization import create_initial_weights

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.launcher.summary import create_summary
 from tests.cluster import invoke_command, start_cluster
 from tests.promises.recorded_cluster import (

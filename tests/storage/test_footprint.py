@@ -2,8 +2,8 @@
 
 from stagewise.config import ClusterConfig, RunConfig, TrainingConfig
 from stagewise.coordinator.placement import ClusterView, place_stages
-from stagewise.deployment.requirements import estimate_requirements
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.planning.requirements import estimate_requirements
 from stagewise.protocol.records import Enrolment, Placement
 from stagewise.protocol.trusted import Capacity
 from stagewise.storage.footprint import (

@@ -3,7 +3,7 @@
 import pytest
 
 from benchmarks.goodput.kernel_links import draw_link, get_class_round_trip, get_delay_class
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.launcher.topology import create_node_specs
 from stagewise.transport.authority import (
     Authority,

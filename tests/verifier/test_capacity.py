@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.layout import create_layout
 from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.pool import WorkerPool

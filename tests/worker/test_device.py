@@ -8,7 +8,7 @@ import torch
 
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.config import ModelConfig
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.exact.selection import ConformanceError
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout

@@ -24,7 +24,7 @@ from benchmarks.goodput.virtual.network import EmulatedNetwork
 from benchmarks.goodput.virtual.synthetic import replace_arithmetic
 from stagewise.adversaries.specification import parse_attack_spec, place_attacks
 from stagewise.config import RunConfig
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.protocol.records import Commit, Record
 from stagewise.testing.harness import cluster, run, workers
 from stagewise.testing.harness.run import Harness

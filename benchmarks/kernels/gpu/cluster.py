@@ -8,7 +8,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.protocol.records import Commit, Strikes
 from stagewise.protocol.status import RunStatus

@@ -13,7 +13,7 @@ from benchmarks.kernels.gpu.stage import draw_operands, measure_milliseconds
 from stagewise.codecs import gradient, hand_off
 from stagewise.codecs.conformance import find_codec_mismatch
 from stagewise.codecs.floats import view_bytes
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.layout import create_layout
 from stagewise.worker.device import create_tested_executor
 

@@ -10,7 +10,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 from torch import Tensor
 
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.exact import selection
 from stagewise.exact.backend import Backend
 from stagewise.model.initialization import create_initial_weights

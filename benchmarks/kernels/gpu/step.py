@@ -12,7 +12,7 @@ from benchmarks.kernels.gpu.stage import draw_operands, synchronize_device
 from stagewise.codecs.replica import hash_weights
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import encode_tokens
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout

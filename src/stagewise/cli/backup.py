@@ -3,9 +3,9 @@
 import click
 
 from stagewise.cli.options import PathOrUrl, outdated_option, pass_run_directory
-from stagewise.deployment.backup import create_backup
-from stagewise.deployment.object_store import Location
+from stagewise.deployment.backups.backup import create_backup
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.transfers.object_store import Location
 
 
 @click.command("backup")

@@ -6,7 +6,7 @@ from stagewise.cli.leader import find_leader
 from stagewise.cli.options import outdated_option, pass_run_directory
 from stagewise.deployment.control import request_change, request_leader_state
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
+from stagewise.deployment.ledger.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import SetPinned

@@ -9,19 +9,19 @@ from stagewise.cli.formatting import print_pending_changes
 from stagewise.cli.options import override_option, pass_run_directory
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
-from stagewise.deployment.constraints import check_continuation
-from stagewise.deployment.control import call_leader, request_change, request_leader_state
-from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.provisioning import update_run_files
-from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.deployment.run_file import load_config
-from stagewise.deployment.run_update import (
+from stagewise.deployment.access.provisioning import update_run_files
+from stagewise.deployment.configuration.constraints import check_continuation
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.configuration.run_update import (
     check_file_is_current,
     remove_lost_settings,
     replace_history,
     request_min_revision,
 )
-from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.deployment.control import call_leader, request_change, request_leader_state
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.base import Done
 from stagewise.protocol.settings import (

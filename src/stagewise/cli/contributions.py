@@ -6,7 +6,7 @@ import click
 
 from stagewise.cli.formatting import escape_text, format_ranges
 from stagewise.cli.options import outdated_option, pass_run_directory
-from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
+from stagewise.deployment.ledger.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.eviction_text import describe_eviction
 from stagewise.protocol.records import Commit

@@ -3,8 +3,8 @@
 import click
 
 from stagewise.cli.options import pass_run_directory
+from stagewise.deployment.access.exclusions import store_eviction
 from stagewise.deployment.control import call_leader
-from stagewise.deployment.exclusions import store_eviction
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import EvictWorker

@@ -3,8 +3,8 @@
 import click
 
 from stagewise.cli.options import PathOrUrl, outdated_option, pass_run_directory, step_option
-from stagewise.deployment.object_store import Location
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.transfers.object_store import Location
 
 
 @click.command()
@@ -45,7 +45,7 @@ def command(
     The run may be stopped or running. Weights that are not under DIR are downloaded from the
     verifiers with the operator's credentials.
     """
-    from stagewise.deployment.export import export_step
+    from stagewise.deployment.exports.export import export_step
 
     step = export_step(
         run_directory, output_directory, step, dtype_name, tokenizer_name, allows_outdated

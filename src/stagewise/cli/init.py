@@ -18,35 +18,43 @@ from stagewise.cli.options import (
     override_option,
 )
 from stagewise.config import REMOVED_ADDRESS, RunConfig
-from stagewise.deployment.arguments import (
+from stagewise.deployment.access.provisioning import provision_bundles
+from stagewise.deployment.configuration.arguments import (
     has_argument_history,
     resolve_arguments,
     withdraws_added_verifiers,
 )
-from stagewise.deployment.checkpoint_metadata import (
+from stagewise.deployment.configuration.launch_settings import list_quorum_overrides
+from stagewise.deployment.configuration.run_file import (
+    list_explicit_keys,
+    load_config,
+    read_explicit_values,
+)
+from stagewise.deployment.configuration.run_update import prepare_update
+from stagewise.deployment.configuration.settings import format_value
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.expected_data import read_data_version
+from stagewise.deployment.exports.checkpoint_metadata import (
     find_checkpoint_metadata,
     has_started,
     replace_checkpoint,
     store_checkpoint_metadata,
 )
-from stagewise.deployment.derived_run import (
+from stagewise.deployment.ledger.quorum_read import open_ledger
+from stagewise.deployment.phases.derived_run import (
     DerivedRun,
     export_initial_weights,
     list_required_overrides,
     select_reader,
 )
-from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.expected_data import read_data_version
-from stagewise.deployment.launch_settings import list_quorum_overrides
-from stagewise.deployment.lineage import INITIAL_WEIGHTS_NAME, read_lineage, store_lineage
-from stagewise.deployment.predecessor import delete_predecessor, read_predecessor
-from stagewise.deployment.provisioning import provision_bundles
-from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.phases.lineage import INITIAL_WEIGHTS_NAME, read_lineage, store_lineage
+from stagewise.deployment.phases.predecessor import delete_predecessor, read_predecessor
+from stagewise.deployment.phases.succession import (
+    begin_succession,
+    check_stage_count,
+    complete_succession,
+)
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.deployment.run_file import list_explicit_keys, load_config, read_explicit_values
-from stagewise.deployment.run_update import prepare_update
-from stagewise.deployment.settings import format_value
-from stagewise.deployment.succession import begin_succession, check_stage_count, complete_succession
 from stagewise.detection.auditor_count import describe_collusion_risk
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
 from stagewise.protocol.settings import flatten_config
@@ -157,7 +165,7 @@ def command(
 
     After you edit DIR/run.toml, run `stagewise init DIR` again to update the bundles.
     """
-    from stagewise.deployment.config_warnings import find_config_warnings
+    from stagewise.deployment.configuration.config_warnings import find_config_warnings
     from stagewise.deployment.run_data import prepare_sampler, publish_data
 
     directory = directory_argument or directory_option
@@ -399,7 +407,7 @@ def _describe_succession(ended: LedgerState, derived: DerivedRun | None) -> str:
 
 
 def _print_requirements(config: RunConfig) -> None:
-    from stagewise.deployment.requirements import estimate_requirements
+    from stagewise.deployment.planning.requirements import estimate_requirements
 
     worker_count = config.local.workers_per_stage
     table = Table("each", "memory", "disk", "sent a step", "received a step", box=None)

@@ -5,7 +5,7 @@ import msgspec
 
 from stagewise.cli.formatting import escape_text
 from stagewise.cli.options import outdated_option, pass_run_directory
-from stagewise.deployment.invitations import InvitationStatus, get_invitations
+from stagewise.deployment.access.invitations import InvitationStatus, get_invitations
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.eviction_text import format_time
 

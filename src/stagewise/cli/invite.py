@@ -3,7 +3,7 @@
 import click
 
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.invitations import MAX_INVITATION_COUNT, issue_invitations
+from stagewise.deployment.access.invitations import MAX_INVITATION_COUNT, issue_invitations
 from stagewise.deployment.run_directory import RunDirectory
 
 

@@ -3,8 +3,8 @@
 import contextlib
 
 from stagewise.deployment.control import NoLeaderError, call_leader
+from stagewise.deployment.ledger.stored_status import read_stored_status
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_stored_status
 from stagewise.protocol.status import GetStatus, RunStatus
 
 

@@ -11,15 +11,15 @@ import click
 from stagewise.cli.formatting import KERNEL_NOTICE, create_console, format_goodput
 from stagewise.cli.options import EXISTING_FILE, OUTPUT_DIRECTORY, override_option
 from stagewise.cli.progress import ProgressDisplay
-from stagewise.deployment.arguments import resolve_arguments
-from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.launch_settings import (
+from stagewise.deployment.configuration.arguments import resolve_arguments
+from stagewise.deployment.configuration.launch_settings import (
     list_quorum_overrides,
     restore_quorum,
 )
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.ledger.stored_status import read_stored_status
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import load_config
-from stagewise.deployment.stored_status import read_stored_status
 from stagewise.files import write_json
 from stagewise.launcher.summary import Summary, create_summary
 from stagewise.protocol.status import REFUSED_SETTINGS_PREFIX

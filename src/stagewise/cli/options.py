@@ -7,9 +7,9 @@ from typing import Any
 
 import click
 
-from stagewise.deployment.object_store import parse_location
+from stagewise.deployment.configuration.run_file import PRESET_DIRECTORY
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import PRESET_DIRECTORY
+from stagewise.deployment.transfers.object_store import parse_location
 from stagewise.files import check_local_path
 
 

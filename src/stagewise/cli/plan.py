@@ -11,10 +11,10 @@ from rich.table import Table
 from stagewise.cli.formatting import create_console
 from stagewise.cli.options import PRESET_NAME, LocalPath, override_option
 from stagewise.config import RunConfig
-from stagewise.deployment.plan import Plan, create_plan
-from stagewise.deployment.roofline import Scenario
+from stagewise.deployment.configuration.run_file import load_config
+from stagewise.deployment.planning.plan import Plan, create_plan
+from stagewise.deployment.planning.roofline import Scenario
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import load_config
 from stagewise.transport.peers import get_verifier_addresses
 
 DEFAULT_TFLOPS = 15.0

@@ -8,7 +8,7 @@ from stagewise.cli.trusted_node import (
     select_listen_address,
     select_node_name,
 )
-from stagewise.deployment.logs import configure_logging
+from stagewise.deployment.nodes.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory
 
 
@@ -24,6 +24,6 @@ def command(run_directory: RunDirectory, index: int | None, listen_address: str 
     listen_address = select_listen_address(run_directory, name, listen_address)
     prepare_kernels()
 
-    from stagewise.deployment.trusted_nodes import run_until_signal, serve_relay
+    from stagewise.deployment.nodes.trusted_nodes import run_until_signal, serve_relay
 
     run_until_signal(serve_relay(run_directory, name, listen_address=listen_address))

@@ -3,11 +3,11 @@
 import click
 
 from stagewise.cli.options import outdated_option, pass_run_directory
+from stagewise.deployment.access.exclusions import repeat_exclusions
+from stagewise.deployment.access.invitations import record_invitations
+from stagewise.deployment.configuration.run_update import discard_lost_settings
 from stagewise.deployment.control import call_leader, wait_for_leader
-from stagewise.deployment.exclusions import repeat_exclusions
-from stagewise.deployment.invitations import record_invitations
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_update import discard_lost_settings
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import SetPaused
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from stagewise.cli.options import EXISTING_DIRECTORY, pass_run_directory
-from stagewise.deployment.invitations import revoke_invitations
+from stagewise.deployment.access.invitations import revoke_invitations
 from stagewise.deployment.run_directory import RunDirectory
 
 

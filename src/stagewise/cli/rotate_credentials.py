@@ -3,7 +3,7 @@
 import click
 
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.rotation import rotate_credentials
+from stagewise.deployment.access.rotation import rotate_credentials
 from stagewise.deployment.run_directory import RunDirectory
 
 NEXT_STEPS = """\

@@ -3,8 +3,8 @@
 import click
 
 from stagewise.cli.options import pass_run_directory
+from stagewise.deployment.access.invitations import record_invitations
 from stagewise.deployment.control import start_run
-from stagewise.deployment.invitations import record_invitations
 from stagewise.deployment.run_directory import RunDirectory
 
 

@@ -8,7 +8,7 @@ import click
 from stagewise.cli.formatting import KERNEL_NOTICE
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.listening import choose_listen_address
+from stagewise.deployment.nodes.listening import choose_listen_address
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.transport.peers import get_node_addresses, parse_address
 

@@ -10,7 +10,7 @@ from stagewise.cli.trusted_node import (
     select_listen_address,
     select_node_name,
 )
-from stagewise.deployment.logs import configure_logging
+from stagewise.deployment.nodes.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory
 
 
@@ -39,7 +39,7 @@ def command(
     listen_address = select_listen_address(run_directory, name, listen_address)
     prepare_kernels()
 
-    from stagewise.deployment.trusted_nodes import run_until_signal, serve_verifier
+    from stagewise.deployment.nodes.trusted_nodes import run_until_signal, serve_verifier
     from stagewise.numerics.parallel import set_task_thread_count
     from stagewise.transport.system import count_cores
     from stagewise.verifier.resources import ResourceLimits

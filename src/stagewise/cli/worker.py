@@ -20,7 +20,7 @@ from stagewise.cli.worker_display import create_worker_console, display_progress
 from stagewise.cli.worker_invitation import select_invitation
 from stagewise.cli.worker_output import queue_standard_streams
 from stagewise.deployment.errors import EXIT_EVICTED
-from stagewise.deployment.volunteer import (
+from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
     discard_unused_invitation,
     open_identity,

@@ -8,7 +8,7 @@ import torch
 from stagewise import __version__
 from stagewise.cli.formatting import format_duration, format_ranges
 from stagewise.config import ModelConfig
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.exact.selection import describe_backend
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights

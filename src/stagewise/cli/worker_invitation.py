@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.volunteer import (
+from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
     find_last_state_directory,
     get_default_state_directory,

@@ -6,7 +6,7 @@ uses a fused kernel. A change to the bits needs new hashes in `codecs.conformanc
 `KERNEL_VERSION`.
 
 A new codec needs a name in `CompressionConfig` that ends in its bits for each value, from which
-`deployment.requirements` estimates the traffic. A payload has a fixed size, and decoding must not
+`planning.requirements` estimates the traffic. A payload has a fixed size, and decoding must not
 fail on hostile bytes of that size. A tensor that would not decode finitely has an empty payload.
 
 - A hand-off codec declares a true `relative_error`, which the statistical checks use, and a

@@ -26,18 +26,18 @@ from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
 from stagewise.data.text_sources import read_text_token_files
 from stagewise.data.tokenizer import Tokenizer
-from stagewise.deployment.checkpoint_metadata import (
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.exports.checkpoint_metadata import (
     METADATA_DIRECTORY_NAME,
     fetch_checkpoint_metadata,
     resolve_checkpoint,
 )
-from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.export_tokenizer import add_end_tokens, create_tokenizer_files
-from stagewise.deployment.lineage import read_lineage
-from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
+from stagewise.deployment.exports.export_tokenizer import add_end_tokens, create_tokenizer_files
+from stagewise.deployment.ledger.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
+from stagewise.deployment.phases.lineage import read_lineage
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.staging import create_scratch_directory
-from stagewise.deployment.weight_sources import (
+from stagewise.deployment.transfers.staging import create_scratch_directory
+from stagewise.deployment.transfers.weight_sources import (
     StagedWeights,
     StageUnavailableError,
     download_weights,

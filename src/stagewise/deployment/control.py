@@ -9,11 +9,14 @@ import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.ledger_copies import call_with_idle_timeout
-from stagewise.deployment.predecessor import read_inheritance
-from stagewise.deployment.reported_position import read_reported_position, store_reported_position
+from stagewise.deployment.ledger.ledger_copies import call_with_idle_timeout
+from stagewise.deployment.ledger.reported_position import (
+    read_reported_position,
+    store_reported_position,
+)
+from stagewise.deployment.ledger.stored_status import read_stored_status
+from stagewise.deployment.phases.predecessor import read_inheritance
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
-from stagewise.deployment.stored_status import read_stored_status
 from stagewise.files import replace_file
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.status import (

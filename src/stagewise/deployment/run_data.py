@@ -13,13 +13,13 @@ from stagewise.data.text_sources import (
     write_text_token_files,
 )
 from stagewise.data.version import check_tokenizer
-from stagewise.deployment.checkpoint_metadata import has_started, resolve_checkpoint
 from stagewise.deployment.expected_data import (
     read_data_version,
     store_data_version,
     store_expected_data,
 )
-from stagewise.deployment.lineage import Lineage, read_lineage
+from stagewise.deployment.exports.checkpoint_metadata import has_started, resolve_checkpoint
+from stagewise.deployment.phases.lineage import Lineage, read_lineage
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.model.errors import CheckpointError
 from stagewise.storage.ledger_state import LedgerState

@@ -27,8 +27,8 @@ from pathlib import Path
 from blake3 import blake3
 
 from stagewise.config import RunConfig
+from stagewise.deployment.configuration.run_file import read_stored_config
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.run_file import read_stored_config
 from stagewise.files import create_directory, replace_file, sync_directory
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
 from stagewise.transport.authority import Authority, read_credentials
@@ -231,7 +231,7 @@ class RunDirectory:
         """If so, a node at one of its addresses belongs to another copy of the directory."""
         if not self.is_local_run():
             return False
-        from stagewise.deployment.node_lock import is_node_running  # Windows has no `fcntl`.
+        from stagewise.deployment.nodes.node_lock import is_node_running  # Windows has no `fcntl`.
 
         directories = (
             *self.list_node_directories("coordinator"),

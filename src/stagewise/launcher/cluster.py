@@ -25,15 +25,10 @@ from stagewise.config import RunConfig
 from stagewise.dashboard.monitor import URL_FILE_NAME
 from stagewise.data.text_sources import publish_text_token_files
 from stagewise.data.version import check_data_version
-from stagewise.deployment.checkpoint_metadata import (
-    find_checkpoint_metadata,
-    replace_checkpoint,
-    store_checkpoint_metadata,
-)
-from stagewise.deployment.constraints import check_continuation
-from stagewise.deployment.control import NoLeaderError, call_leader
-from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.launch_settings import (
+from stagewise.deployment.access.local_keys import read_worker_keys
+from stagewise.deployment.access.provisioning import provision_run
+from stagewise.deployment.configuration.constraints import check_continuation
+from stagewise.deployment.configuration.launch_settings import (
     list_recorded_settings,
     lower_quorum,
     note_recorded_quorum,
@@ -41,17 +36,22 @@ from stagewise.deployment.launch_settings import (
     restore_quorum,
     write_launch_settings,
 )
-from stagewise.deployment.lineage import read_lineage, store_lineage
-from stagewise.deployment.local_keys import read_worker_keys
-from stagewise.deployment.provisioning import provision_run
-from stagewise.deployment.run_data import prepare_sampler
-from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_update import (
+from stagewise.deployment.configuration.run_update import (
     check_file_is_current,
     check_verifier_addition,
     replace_history,
 )
-from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.deployment.control import NoLeaderError, call_leader
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.exports.checkpoint_metadata import (
+    find_checkpoint_metadata,
+    replace_checkpoint,
+    store_checkpoint_metadata,
+)
+from stagewise.deployment.ledger.stored_status import read_longest_ledger
+from stagewise.deployment.phases.lineage import read_lineage, store_lineage
+from stagewise.deployment.run_data import prepare_sampler
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeExited, NodeSpec, Role

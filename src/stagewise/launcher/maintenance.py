@@ -3,8 +3,8 @@
 import contextlib
 from collections.abc import Iterator
 
+from stagewise.deployment.ledger.stored_status import read_stored_status
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_stored_status
 from stagewise.launcher.cluster import LocalCluster, read_existing_config
 
 

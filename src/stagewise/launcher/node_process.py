@@ -17,15 +17,15 @@ from stagewise.adversaries.exchange import DirectoryExchange
 from stagewise.adversaries.executor import AttackingExecutor
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.deployment.errors import EXIT_EVICTED
-from stagewise.deployment.logs import configure_logging
-from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.deployment.trusted_nodes import (
+from stagewise.deployment.nodes.logs import configure_logging
+from stagewise.deployment.nodes.trusted_nodes import (
     run_until_signal,
     serve_coordinator,
     serve_relay,
     serve_verifier,
     start_local_run,
 )
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.files import create_directory
 from stagewise.launcher.attackers import FirstAttack, record_first_attack
 from stagewise.launcher.messages import NodeSpec, WorkerSpec

@@ -8,7 +8,7 @@ import msgspec
 from stagewise.coordinator.throughput import compute_goodput
 from stagewise.data.errors import NoHeldOutDataError
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.attackers import read_attack_plan, read_first_attack
 from stagewise.launcher.traffic import read_traffic_totals

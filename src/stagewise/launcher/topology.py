@@ -6,7 +6,7 @@ import random
 from collections.abc import Mapping
 
 from stagewise.config import LocalConfig, RunConfig
-from stagewise.deployment.local_keys import derive_worker_key
+from stagewise.deployment.access.local_keys import derive_worker_key
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.transport.authority import Authority
 from stagewise.transport.invitation import create_invitation

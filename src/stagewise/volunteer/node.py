@@ -7,7 +7,7 @@ import math
 from dataclasses import dataclass
 from pathlib import Path
 
-from stagewise.deployment.volunteer import (
+from stagewise.deployment.nodes.volunteer import (
     KEY_FILE_NAME,
     read_authority,
     read_known_verifiers,

@@ -10,7 +10,7 @@ import msgspec
 import torch
 
 from stagewise.config import RunConfig
-from stagewise.deployment.run_file import load_config, parse_override
+from stagewise.deployment.configuration.run_file import load_config, parse_override
 from stagewise.testing.harness.scenario import Scenario
 
 SHAPES = {

@@ -1,0 +1,1 @@
+"""Keys, bundles and invitations."""

@@ -1,0 +1,203 @@
+"""Collects the evictions and revocations after a backup, from whatever remains of the run."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from stagewise.config import ClusterConfig
+from stagewise.deployment.access.exclusions import Exclusions, get_exclusions, read_exclusions
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.ledger.reported_position import POSITION_FILE_NAME, read_position_file
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.records import Evidence
+from stagewise.storage.entry import Entry, parse_entries
+from stagewise.storage.errors import StorageError
+from stagewise.storage.etcd_log import open_shared_log
+from stagewise.storage.files import iterate_entries, read_checkpoint
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.log import MAX_BATCH_COUNT, Log
+from stagewise.storage.sqlite_log import DAMAGED_FILE_NAME, LEDGER_FILE_NAME, LedgerFile
+
+
+class SurvivingExclusions:
+    """The union of the bans in several sources. A damaged source gives what it can."""
+
+    def __init__(self, backup_state: LedgerState, copy_id: str) -> None:
+        self._state = backup_state
+        self._copy_ids = {backup_state.copy_id, copy_id}
+        self._evicted_ids: set[int] = set()
+        self._unknown_workers: dict[int, str] = {}
+        self._ignored_ids: dict[Path, set[str]] = {}
+        self._errors: list[str] = []
+        self.invitations: dict[str, Evidence | None] = {}
+        self.evicted_keys: set[bytes] = set()
+        self.last_history_id = 0
+        """The highest `LedgerState.history_id` in the sources."""
+
+    def list_warnings(self) -> list[str]:
+        known_ids = self.invitations.keys() | get_exclusions(self._state).invitations
+        ignored = [
+            f"{directory} has further evictions or revocations, of a restored copy. Unless that "
+            "was a trial, restore again with --evictions-from, or repeat them."
+            for directory, invitation_ids in self._ignored_ids.items()
+            if invitation_ids - known_ids
+        ]
+        return (
+            self._errors
+            + ignored
+            + [
+                f"worker {worker_id}, {name!r}, joined after the backup and was evicted. Its "
+                "invitation is unknown, so revoke it, or evict the worker if it rejoins."
+                for worker_id, name in self._unknown_workers.items()
+                if worker_id not in self._evicted_ids
+            ]
+        )
+
+    def read_directory(self, directory: Path, accepts_copies: bool = False) -> None:
+        """Read the ledgers, stored bans and event logs at any depth below `directory`.
+
+        Unless `accepts_copies`, those of a trial in another directory are ignored.
+        """
+        files = list(_iterate_files(directory))
+        ledger_names = LEDGER_FILE_NAME, DAMAGED_FILE_NAME
+        found = [self._read_ledger(path) for path in files if path.name in ledger_names]
+        for path in (path for path in files if path.match("exclusions/*.json")):
+            with self.report_error(path):
+                found.append(read_exclusions(path))
+        for path in (path for path in files if path.name == POSITION_FILE_NAME):
+            if position := read_position_file(path, self._state.run_id):
+                self.last_history_id = max(self.last_history_id, position.history_id)
+        for log_directory in {path.parent for path in files if path.match("events.jsonl*")}:
+            with self.report_error(log_directory):
+                found.append(self._read_event_logs(log_directory))
+        for item in (item for item in found if item.run_id == self._state.run_id):
+            if accepts_copies or item.copy_id in self._copy_ids:
+                self._add_exclusions(item)
+            else:
+                self._ignored_ids.setdefault(directory, set()).update(item.invitations)
+
+    def read_etcd(self, cluster: ClusterConfig, external_id: str) -> None:
+        state = LedgerState()
+
+        async def read_log(log: Log) -> None:
+            try:
+                while batch := await log.read(state.length, MAX_BATCH_COUNT):
+                    _apply_entries(state, parse_entries(state.length, batch))
+            finally:
+                await log.close()
+
+        with self.report_error("etcd"):
+            if log := open_shared_log(cluster, external_id):
+                asyncio.run(read_log(log))
+        self._add_exclusions(self._get_exclusions(state))
+
+    def _add_exclusions(self, exclusions: Exclusions) -> None:
+        self.evicted_keys.update(exclusions.evicted_keys)
+        for invitation_id, evidence in exclusions.invitations.items():
+            self.invitations[invitation_id] = self.invitations.get(invitation_id) or evidence
+
+    def _get_exclusions(self, state: LedgerState) -> Exclusions:
+        if state.run_id == self._state.run_id:
+            self._evicted_ids.update(state.evictions)
+            self.last_history_id = max(self.last_history_id, state.history_id)
+        return get_exclusions(state)
+
+    def _read_ledger(self, path: Path) -> Exclusions:
+        """Entries beyond the confirmed length count, because a node learns that length late."""
+        state = LedgerState()
+        with contextlib.closing(LedgerFile(path.parent, True, path.name)) as file:
+            with contextlib.suppress(OSError, StorageError):
+                state = read_checkpoint(file)
+            with self.report_error(path):
+                _apply_entries(state, iterate_entries(file, state.length, file.get_length()))
+        return self._get_exclusions(state)
+
+    def _read_event_logs(self, directory: Path) -> Exclusions:
+        """Events omit invitations, so they identify only the workers that the backup has."""
+        run_id, copy_id = self._identify_first_events(directory)
+        names = {worker.worker_id: worker.name for worker in self._state.workers.values()}
+        invitations: dict[str, Evidence | None] = {}
+        for event in _iterate_events(directory):
+            match event:
+                case {"event": "genesis"}:
+                    run_id = event.get("run_id")
+                case {"event": "eviction", "worker_id": worker_id} if run_id is None:
+                    self._errors.append(
+                        f"{directory} has the eviction of worker {worker_id}, and does not name "
+                        "its run. If it is of this one, repeat the eviction."
+                    )
+                case _ if run_id != self._state.run_id:
+                    pass
+                case {"event": "restore"}:
+                    copy_id = event.get("copy_id", "")
+                case {"event": "enrolment", "worker_id": worker_id, "name": name}:
+                    names[worker_id] = name
+                case {"event": "eviction", "worker_id": worker_id, "evidence": evidence}:
+                    worker = self._state.workers.get(worker_id)
+                    evidence = msgspec.convert(evidence, Evidence)
+                    if worker_id not in self._state.evictions and self._is_of_lost_history(
+                        evidence
+                    ):
+                        worker = None
+                    if worker and worker.name == names[worker_id]:
+                        invitations[worker.invitation_id] = evidence
+                    else:
+                        self._unknown_workers[worker_id] = names.get(worker_id, "")
+        return Exclusions(self._state.run_id, copy_id, invitations)
+
+    def _is_of_lost_history(self, evidence: Evidence) -> bool:
+        """Release 0.4.0 reused the worker IDs of a lost history."""
+        if not (self._state.is_restored and self._state.recent_steps and evidence.unix_time):
+            return False
+        return evidence.unix_time < self._state.recent_steps[-1].unix_time
+
+    def _identify_first_events(self, directory: Path) -> tuple[str | None, str]:
+        """Return the run ID, if it is known, and the copy ID. Rotation deletes their events."""
+        commit_times = {step.unix_time for step in self._state.recent_steps}
+        run_id = None
+        for event in _iterate_events(directory):
+            if event.get("event") == "genesis":  # Any earlier events are of an earlier run.
+                return "", self._state.copy_id
+            if event.get("event") == "commit" and event.get("unix_time") in commit_times:
+                run_id = self._state.run_id
+        with contextlib.suppress(DeploymentError):
+            owner = RunDirectory(directory.absolute().parent.parent)
+            return owner.load_any_credentials().run_id, owner.read_copy_id()
+        return run_id, self._state.copy_id
+
+    @contextlib.contextmanager
+    def report_error(self, source: object) -> Iterator[None]:
+        try:
+            yield
+        except (DeploymentError, OSError, StorageError, msgspec.ValidationError) as error:
+            self._errors.append(f"{source} may have further evictions or revocations: {error}")
+
+
+def _apply_entries(state: LedgerState, entries: Iterable[Entry]) -> None:
+    for entry in entries:
+        state.apply(entry.decode_record(), entry.hash)
+
+
+def _iterate_files(directory: Path) -> Iterator[Path]:
+    """Follow symbolic links, because `nodes/` is often one, but enter no directory twice."""
+    visited = set()
+    for parent, subdirectories, names in os.walk(directory, followlinks=True):
+        if (resolved := os.path.realpath(parent)) in visited:
+            subdirectories.clear()
+        else:
+            visited.add(resolved)
+            yield from (Path(parent, name) for name in names)
+
+
+def _iterate_events(directory: Path) -> Iterator[dict[str, Any]]:
+    """Yield the intact events, oldest first. Rotation gives older files higher suffixes."""
+    for path in sorted(directory.glob("events.jsonl*"), reverse=True):
+        with path.open("rb") as file:
+            for line in file:
+                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+                    yield msgspec.json.decode(line, type=dict[str, Any])

@@ -1,0 +1,1 @@
+"""A committed model and its tokenizer in the Hugging Face format."""

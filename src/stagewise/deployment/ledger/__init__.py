@@ -1,0 +1,1 @@
+"""How a command reads the ledger without a leading coordinator."""

@@ -1,0 +1,1 @@
+"""The start-up of one node on a real machine."""

@@ -1,0 +1,1 @@
+"""Runs that continue another run."""

@@ -1,0 +1,89 @@
+"""The initial weights, the settings and the lineage of a run from `init --from-run`."""
+
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from stagewise.config import DataConfig, ModelConfig, RunConfig
+from stagewise.deployment.configuration.constraints import check_relations
+from stagewise.deployment.configuration.launch_settings import restore_quorum
+from stagewise.deployment.configuration.run_file import convert_settings, load_config
+from stagewise.deployment.configuration.run_update import replace_history
+from stagewise.deployment.configuration.settings import SettingError, format_value
+from stagewise.deployment.ledger.quorum_read import read_current_state
+from stagewise.deployment.phases.lineage import Lineage
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.settings import SettingValues, group_sections
+
+CHANGEABLE_KEY_PREFIXES = ("model.vocabulary_size", "model.rotary_")
+"""The keys of a checkpoint's shape that the export can change."""
+
+
+class DerivedRun(NamedTuple):
+    """The defaults of the new run."""
+
+    config: RunConfig
+    overrides: list[str]
+    """They outrank a run file."""
+    lineage: Lineage
+    step_count: int
+    """Of the exported weights."""
+
+
+def export_initial_weights(
+    source: RunDirectory,
+    step: int | None,
+    checkpoint: Path,
+    requested: SettingValues,
+    tokenizer_name: str | None,
+    allows_outdated: bool,
+) -> DerivedRun:
+    """`requested` has the operator's values for the new run."""
+    from stagewise.data.tokenizer import load_tokenizer
+    from stagewise.deployment.committed_model import open_committed_model
+    from stagewise.deployment.run_data import extend_lineage
+
+    tokenizer = load_tokenizer(tokenizer_name) if tokenizer_name else None
+    with open_committed_model(source, step, allows_outdated) as model:
+        changes = _select_shape_changes(model.config, requested)
+        model.export(checkpoint, tokenizer=tokenizer, shape_changes=changes)
+    state = read_current_state(source, allows_outdated)
+    config = state.resolve_config(source.read_config())
+    config = replace_history(restore_quorum(source, config), ())
+    # Another `model.sequence_length` would otherwise cut the same text into other segments.
+    split_length = config.data.split_length or config.model.sequence_length + 1
+    config = replace(config, data=replace(config.data, split_length=split_length))
+    # With the same seed, the new run would repeat the samples of the first steps.
+    overrides = list_required_overrides(str(checkpoint), config.training.seed + 1)
+    kept = (
+        f"optimizer.learning_rate={config.optimizer.learning_rate}",
+        f"model.sequence_length={config.model.sequence_length}",
+    )
+    config = load_config(overrides=[*overrides, *kept], base=config)
+    return DerivedRun(config, overrides, extend_lineage(source, state, model.step), model.step)
+
+
+def list_required_overrides(checkpoint: str, seed: int) -> list[str]:
+    return [f"model.checkpoint={format_value(checkpoint)}", f"training.seed={seed}"]
+
+
+def select_reader(source: RunConfig, config: RunConfig) -> RunConfig:
+    """Only a source on which the weights have trained needs the reader of an earlier release."""
+    if {item.path for item in source.data.sources} & {item.path for item in config.data.sources}:
+        return config
+    return replace(config, data=replace(config.data, reader_version=DataConfig().reader_version))
+
+
+def _select_shape_changes(config: RunConfig, requested: SettingValues) -> dict[str, Any]:
+    values = {key: requested[key] for key in requested if key.startswith(CHANGEABLE_KEY_PREFIXES)}
+    fields = group_sections(values).get("model", {})
+    model: ModelConfig = convert_settings(
+        {"model": msgspec.to_builtins(config.model) | fields}
+    ).model
+    check_relations(replace(config, model=model))
+    if model.vocabulary_size < config.model.vocabulary_size:
+        remedy = f"the weights have {config.model.vocabulary_size} tokens. Use at least as many."
+        raise SettingError("model.vocabulary_size", model.vocabulary_size, remedy)
+    return {name: getattr(model, name) for name in fields}

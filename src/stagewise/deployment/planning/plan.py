@@ -1,0 +1,91 @@
+"""Projects a whole run from its roofline: the duration, the traffic and the limit. Pure."""
+
+import math
+from collections import Counter
+from functools import partial
+
+import msgspec
+
+from stagewise.config import RunConfig
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.planning.roofline import Scenario, Traffic, compute_roofline
+from stagewise.detection.auditor_count import describe_collusion_risk
+from stagewise.training.schedule import compute_depth
+
+LINK_DRAW_COUNT = 5
+SECONDS_PER_DAY = 86_400
+DAYS_PER_MONTH = 30
+TOKEN_BYTES = 4
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """The output of `stagewise plan --json`. Times are the run's own, also for a scale model."""
+
+    worker_count: int
+    verifier_count: int
+    relay_count: int
+    step_seconds: float
+    """After the ramp of the steps in flight."""
+    days: float
+    token_count: int
+    tokens_per_second: float
+    limit: str
+    """The key with the largest value in `limit_seconds`."""
+    limit_seconds: dict[str, float]
+    """For each resource, its time in one step."""
+    sent_terabytes_per_month: dict[str, float]
+    received_terabytes_per_month: dict[str, float]
+    """By role, of one node."""
+    collusion_risk: str
+    format_version: int = 1
+
+
+def create_plan(config: RunConfig, scenario: Scenario) -> Plan:
+    """Use the median of several draws of the workers' links."""
+    training, stage_count = config.training, config.model.stage_count
+    worker_count, depth = config.local.workers_per_stage, training.max_steps_in_flight
+    honest_count = round(worker_count * (1 - scenario.evicted_fraction))
+    min_count = max(config.verification.min_worker_count, config.scheduling.min_workers_per_stage)
+    if worker_count < min_count or honest_count < config.verification.min_worker_count:
+        raise DeploymentError(
+            f"{stage_count} stages need at least {min_count * stage_count} workers to start, by "
+            "scheduling.min_workers_per_stage and verification.min_live_workers, and "
+            f"{config.verification.min_worker_count * stage_count} honest ones."
+        )
+    seeds = range(training.seed, training.seed + LINK_DRAW_COUNT)
+    rooflines = map(partial(compute_roofline, config, scenario), seeds)
+    roofline = sorted(rooflines, key=lambda item: item.compute_step_seconds(depth))[len(seeds) // 2]
+    step_seconds = roofline.compute_step_seconds(depth)
+    total_seconds = sum(
+        count * roofline.compute_step_seconds(key) for key, count in _count_depths(config).items()
+    )
+    limits = roofline.busy_seconds | {"latency": roofline.latency_seconds / depth}
+    limits["uplinks"] = max(limits["uplinks"], limits.pop("upload_budget"))
+    step_token_count = training.microbatch_count * config.model.sequence_length
+    traffic = {"coordinator": Traffic(2 * TOKEN_BYTES * step_token_count, 0), **roofline.traffic}
+    factor = DAYS_PER_MONTH * SECONDS_PER_DAY / step_seconds / 1e12
+    return Plan(
+        worker_count=worker_count * stage_count,
+        verifier_count=scenario.verifier_count,
+        relay_count=scenario.relays_per_stage * stage_count,
+        step_seconds=step_seconds,
+        days=total_seconds / SECONDS_PER_DAY,
+        token_count=training.step_count * step_token_count,
+        tokens_per_second=step_token_count / step_seconds,
+        limit=max(limits, key=limits.__getitem__),
+        limit_seconds=dict(sorted(limits.items(), key=lambda item: -item[1])),
+        sent_terabytes_per_month={key: factor * item[0] for key, item in traffic.items()},
+        received_terabytes_per_month={key: factor * item[1] for key, item in traffic.items()},
+        collusion_risk=describe_collusion_risk(config.verification, worker_count),
+    )
+
+
+def _count_depths(config: RunConfig) -> Counter[int]:
+    """Return the number of steps, by their steps in flight. A long ramp is sampled."""
+    training, counts = config.training, Counter[int]()
+    ramp_count = min(training.overlap_ramp_steps, training.step_count)
+    stride = max(1, math.ceil(ramp_count / 10_000))
+    for step in range(0, ramp_count, stride):
+        counts[compute_depth(training, step)] += min(stride, ramp_count - step)
+    counts[training.max_steps_in_flight] += training.step_count - ramp_count
+    return counts
