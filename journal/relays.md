@@ -57,3 +57,8 @@ One seed in 32 also exceeded the simulator's tolerance against autograd, by 0.05
 relays failed likewise. The tolerance was set on short runs, so this scenario has a tenth of the learning rate.
 
 A relay that reaches only some of its workers is not excused: that looks like their own links, as it does for a verifier.
+
+## 2,048 workers
+
+The question for several machines: do 2,048 workers with 1,024 microbatches and four relays a stage reach 3 times the goodput of 480 workers?
+Their processes need about 130 cores and 400 GB at an eighth of the speed, and virtual time charges no processor.
