@@ -52,8 +52,9 @@ class StageRelays:
     """An attempt keeps the relays with which it began, and ends if it loses one."""
 
     def __init__(self, host: Host, config: RunConfig, pool: WorkerPool, feed: ReplicaFeed) -> None:
-        self._feed = feed
+        self._loop = asyncio.get_running_loop()
         self._host = host
+        self._feed = feed
         self._config = config
         self._pool = pool
         self._relays: dict[str, RelayHandle] = {}
@@ -184,12 +185,11 @@ class StageRelays:
             for link in self._pool.links.values():
                 link.timing.delay_seconds = 0.0
 
-        loop = asyncio.get_running_loop()
-        if (now := loop.time()) > self._excuse_end_time:
+        if (now := self._loop.time()) > self._excuse_end_time:
             self._excuse_start_time = now
         seconds = min(now - self._excuse_start_time, self._config.cluster.failover_seconds)
         self._excuse_end_time = now + seconds + EXCUSE_SECONDS
-        loop.call_at(self._excuse_end_time, clear_delays)
+        self._loop.call_at(self._excuse_end_time, clear_delays)
 
     def _confirm_blame(self, blame: Callable[[], object]) -> None:
         def apply_blame() -> None:
@@ -198,11 +198,10 @@ class StageRelays:
             if start_time > self._excuse_end_time and not is_lost:
                 oldest()
 
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
+        start_time = self._loop.time()
         self._delayed_blames.append(blame)
         if len(self._delayed_blames) > 1 or any(item.relays for item in self._attempts.values()):
-            loop.call_later(BLAME_DELAY_SECONDS, apply_blame)
+            self._loop.call_later(BLAME_DELAY_SECONDS, apply_blame)
         else:
             apply_blame()
 
