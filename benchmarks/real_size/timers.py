@@ -8,6 +8,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from stagewise.storage.blobs import BlobStore
 from stagewise.training import state
 from stagewise.transport.traffic import COUNTER_LAYOUT, PROCESS_TRAFFIC
 from stagewise.verifier import stage, tasks
@@ -36,6 +37,9 @@ PARTS = {
     "divergence_check": (stage, "find_divergence"),
     "baselines": (stage.Stage, "_update_detector"),
     "store": (StageStorage, "store_step"),
+    "log_write": (BlobStore, "_write_blobs"),
+    "log_copy": (BlobStore, "_send_to_backup"),
+    "prepare": (stage.Stage, "prepare_step"),
 }
 
 
