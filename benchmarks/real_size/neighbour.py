@@ -157,7 +157,7 @@ class ReplayedStage:
 
 
 def ignore_free_space() -> None:
-    """The capacity checks would count files that the replayed nodes never write."""
+    """The capacity checks would count exports, and files that the replayed nodes never write."""
 
     async def measure_free_space(disk):
         return DISK_BYTES
@@ -181,7 +181,6 @@ def discard_large_files() -> None:
 
 
 def install_neighbour(measured_index: int, step_seconds: float, mark_transfer) -> None:
-    ignore_free_space()
     discard_large_files()
     node.HostedStage = functools.partial(ReplayedStage, measured_index, step_seconds, mark_transfer)
     node.SCRUB_SECONDS = 10**6

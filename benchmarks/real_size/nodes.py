@@ -88,8 +88,7 @@ def main() -> None:
     if role in TRANSFERS:
         return run_event_loop(run_transfer(role, directory, stage_index, int(sys.argv[5])))
     name, config = "coordinator-0", RunDirectory(directory).read_config()
-    if len(config.cluster.verifiers) > config.model.stage_count:
-        ignore_free_space()
+    ignore_free_space()
     if role == "standby":
         name = f"verifier-{config.model.stage_count}"
         install_standby(directory)

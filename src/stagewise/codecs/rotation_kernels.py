@@ -25,15 +25,18 @@ from stagewise.exact.cpu.vectors import (
     INTEGER_VECTOR,
     INTEGERS,
     Vector,
+    emit_shuffle,
     view_as_floats,
     view_as_integers,
 )
-from stagewise.jit import compile_helper, inline_helper
+from stagewise.jit import CPU_FEATURES, compile_helper, inline_helper
 from stagewise.numerics.vectors import emit_broadcast, emit_prefetch
 
 RotationArrays = tuple[np.ndarray, np.ndarray, np.ndarray]
 """The fields of a `Rotation`. A named tuple would cost each call of a kernel microseconds."""
 ROTATION_TYPE = types.Tuple((types.int8[:, :, ::1], types.int32[:, ::1], types.int32[:, ::1]))
+REGISTER_INTEGERS = INTEGERS if "+avx512f" in CPU_FEATURES else ir.VectorType(INTEGERS.element, 8)
+"""Without AVX-512, a butterfly of whole rows would not fit the registers."""
 _BYTES = ir.VectorType(cgutils.int8_t, TILE_BLOCK_COUNT)
 
 
@@ -77,18 +80,26 @@ def _define_butterfly(is_transposed: bool) -> Any:
     """Return the operation that computes one 8-point transform of a pass, in registers."""
 
     def emit(builder: ir.IRBuilder, target: Any, source: Any, signs: Any, index: Any) -> None:
+        for lane in range(0, TILE_BLOCK_COUNT, REGISTER_INTEGERS.count):
+            emit_lanes(builder, target, source, signs, index, lane)
+
+    def emit_lanes(
+        builder: ir.IRBuilder, target: Any, source: Any, signs: Any, index: Any, lane: int
+    ) -> None:
         constant = index.type
         stride = builder.udiv(builder.extract_value(source, 2), constant(RADIX))
         offsets = [constant(offset) for offset in range(RADIX)]
         strided = [builder.add(index, builder.mul(stride, offset)) for offset in offsets]
         adjacent = [builder.add(builder.mul(index, constant(RADIX)), item) for item in offsets]
 
-        def get_pointer(matrix: Any, row: Any, pointee: ir.Type = INTEGERS) -> ir.Value:
-            return emit_pointer(builder, matrix, row, constant(0), pointee)
+        def get_pointer(matrix: Any, row: Any) -> ir.Value:
+            return emit_pointer(builder, matrix, row, constant(lane), REGISTER_INTEGERS)
 
         def apply_sign(vector: ir.Value, row: ir.Value) -> ir.Value:
-            sign = builder.load(get_pointer(signs, row, INTEGERS.element))
-            return builder.mul(vector, emit_broadcast(builder, sign))
+            sign = builder.load(emit_pointer(builder, signs, row, constant(0), INTEGERS.element))
+            vectors = emit_broadcast(builder, sign)
+            lanes = range(REGISTER_INTEGERS.count)
+            return builder.mul(vector, emit_shuffle(builder, vectors, vectors, lanes))
 
         source_rows, target_rows = (adjacent, strided) if is_transposed else (strided, adjacent)
         vectors = [builder.load(get_pointer(source, row), align=1) for row in source_rows]

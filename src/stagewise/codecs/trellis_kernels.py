@@ -6,7 +6,13 @@ import numpy as np
 from llvmlite import ir
 from numba import types
 
-from stagewise.codecs.rotation_kernels import load_bytes, load_row, store_bytes, store_row
+from stagewise.codecs.rotation_kernels import (
+    REGISTER_INTEGERS,
+    load_bytes,
+    load_row,
+    store_bytes,
+    store_row,
+)
 from stagewise.codecs.trellis import (
     INDEX_BITS,
     INDEX_MASK,
@@ -21,6 +27,7 @@ from stagewise.exact.cpu.vectors import (
     INTEGERS,
     Vector,
     broadcast_integer,
+    emit_shuffle,
     select_if_less,
     select_min,
 )
@@ -28,17 +35,23 @@ from stagewise.jit import compile_borrowing_helper, compile_helper, inline_helpe
 from stagewise.numerics.vectors import LANE_COUNT
 
 SCRATCH_ROWS_PER_VALUE = SUBSET_COUNT + STATE_COUNT + 1
+_TABLE_SIZE = REGISTER_INTEGERS.count
+"""The points among which one instruction selects."""
 
 
 @define_operation(INTEGER_VECTOR(types.intp, INTEGER_VECTOR))
 def _permute_lanes(builder: ir.IRBuilder, address: Any, indices: Any) -> ir.Value:
-    """Return the int32 values at `address` with the `indices` modulo 16."""
-    result = table = builder.load(builder.inttoptr(address, INTEGERS.as_pointer()), align=1)
-    indices = builder.and_(indices, INTEGERS([LANE_COUNT - 1] * LANE_COUNT))
-    for lane in map(INTEGERS.element, range(LANE_COUNT)):
-        value = builder.extract_element(table, builder.extract_element(indices, lane))
-        result = builder.insert_element(result, value, lane)
-    return result
+    """Return the int32 values at `address` with the `indices` modulo `_TABLE_SIZE`."""
+    table = builder.load(builder.inttoptr(address, REGISTER_INTEGERS.as_pointer()), align=1)
+    indices, parts = builder.and_(indices, INTEGERS([_TABLE_SIZE - 1] * LANE_COUNT)), []
+    for start in range(0, LANE_COUNT, _TABLE_SIZE):
+        part_indices = emit_shuffle(builder, indices, indices, range(start, start + _TABLE_SIZE))
+        part = table
+        for lane in map(INTEGERS.element, range(_TABLE_SIZE)):
+            value = builder.extract_element(table, builder.extract_element(part_indices, lane))
+            part = builder.insert_element(part, value, lane)
+        parts.append(part)
+    return emit_shuffle(builder, parts[0], parts[-1], range(LANE_COUNT))
 
 
 @inline_helper
@@ -56,7 +69,7 @@ def _decode_groups(
         low, middle, high = middle ^ low, high ^ stream, low
         stream, stream_bits = stream >> bit_count, stream_bits - bit_count
         points = _permute_lanes(address, indices)
-        for first in range(LANE_COUNT, point_count, LANE_COUNT):
+        for first in range(_TABLE_SIZE, point_count, _TABLE_SIZE):
             later_points = _permute_lanes(address + first * ELEMENT_BYTES, indices)
             points = select_if_less(indices, first, points, later_points)
         for offset in range(group_size):
@@ -69,12 +82,12 @@ def decode_levels(
     packed_points: np.ndarray, group_size: int, bit_count: int, packed: Matrix, levels: Matrix
 ) -> None:
     """Write the `levels` of the codes in `packed`."""
-    address, point_count = int(np.intp(packed_points.ctypes.data)), len(packed_points)
+    address, point_count = int(np.intp(packed_points.ctypes.data)), 2 << bit_count
     # Constants remove the inner loops for the usual codecs, `int1` and `int1.25`.
     if group_size == 1 and bit_count == 1:
-        _decode_groups(address, LANE_COUNT, 1, 1, packed, levels)
+        _decode_groups(address, 4, 1, 1, packed, levels)
     elif group_size == 4 and bit_count == 5:
-        _decode_groups(address, 4 * LANE_COUNT, 4, 5, packed, levels)
+        _decode_groups(address, 64, 4, 5, packed, levels)
     else:
         _decode_groups(address, point_count, group_size, bit_count, packed, levels)
 
