@@ -85,7 +85,7 @@ def compile_kernel(*signatures: Any, **options: Any) -> Callable[[Callable[..., 
     """
 
     def decorate(function: Callable[..., Any]) -> Any:
-        kernel: Any = numba.njit(nogil=True, **_OPTIONS, **options)(function)
+        kernel: Any = numba.njit(**{"nogil": True, **_OPTIONS, **options})(function)
         # Raised if no cache directory is writable, as for a service without a home directory.
         with contextlib.suppress(RuntimeError):
             kernel._cache = _KernelCache(function)

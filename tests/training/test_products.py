@@ -1,19 +1,31 @@
+import contextlib
+
 import numpy as np
 import pytest
 
-from stagewise.numerics import parallel
+from stagewise.exact.cpu.matrices import allocate_aligned
 from stagewise.training.products import cholesky, matmul
-from stagewise.training.products.matmul import multiply_matrices
 from stagewise.training.products.operands import Precision
+from stagewise.training.products.team import run_team
 
 TOLERANCES = {Precision.FLOAT32: 1e-5, Precision.INT16: 1e-3, Precision.INT8: 0.02}
 
 
-@pytest.fixture(autouse=True)
-def use_small_tasks(monkeypatch):
-    monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 0)
-    monkeypatch.setattr(parallel, "_task_thread_count", 2)
-    monkeypatch.setattr(matmul, "TASK_SIZE", 64)
+def run_kernel(kernel, vector_count, *arguments):
+    scratch = allocate_aligned(vector_count, 16)
+    scratch.fill(np.nan)
+    run_team(lambda team: kernel((team, scratch, 64), *arguments), 3)
+
+
+def multiply_matrices(output, left, right, precision, factor=1, addend=None, addend_factor=0):
+    factors = np.empty((len(output), 2), np.float32)
+    factors[:, 0], factors[:, 1] = factor, addend_factor
+    is_symmetric, addend = right is None, output if addend is None else addend
+    count = matmul.count_product_vectors(
+        left.shape, 0 if is_symmetric else right.shape[2], precision
+    )
+    operands = left, left if is_symmetric else right.mT, is_symmetric
+    run_kernel(matmul.multiply_matrices, count, output, *operands, int(precision), addend, factors)
 
 
 @pytest.mark.parametrize("shape", [(1, 1, 1), (33, 7, 70), (100, 601, 17), (530, 256, 128)])
@@ -54,5 +66,22 @@ def test_inverse_cholesky_factor_matches_numpy(size, monkeypatch):
     values = np.random.default_rng(0).standard_normal((2, size, size))
     matrices = values @ values.mT + 0.1 * np.eye(size)
     expected = np.linalg.inv(np.linalg.cholesky(matrices))
-    cholesky.invert_cholesky_factor(actual := matrices.astype(np.float32))
+    actual, steps = matrices.astype(np.float32), np.array(cholesky.list_steps(0, size))
+    run_kernel(cholesky.invert_cholesky_factor, 100_000, actual, steps)
     assert np.abs(actual - expected).max() < 1e-3 * np.abs(expected).max()
+
+
+def test_error_in_one_thread_ends_the_others():
+    matrix = np.ones((1, 512, 512), np.float32)
+    scratch, factors = allocate_aligned(100_000, 16), np.ones((1, 2), np.float32)
+    failures = [MemoryError()]
+
+    def fail_once(team):
+        with contextlib.suppress(IndexError):
+            error = failures.pop()
+            team[0][0] += 1  # It has claimed a task.
+            raise error
+        matmul.multiply_matrices((team, scratch, 64), *[matrix] * 3, True, 1, matrix, factors)
+
+    with pytest.raises(MemoryError):
+        run_team(fail_once, 3)

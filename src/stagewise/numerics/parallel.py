@@ -52,6 +52,20 @@ def run_in_background(function: Callable[[], Result]) -> Future[Result]:
     return _get_executor(os.getpid(), BACKGROUND_THREAD_COUNT, "background").submit(function)
 
 
+def run_on_threads(function: Callable[[], None], thread_count: int) -> None:
+    """Call `function` on this thread and on others, which `map_tasks` does not use."""
+    if thread_count == 1:
+        return function()
+    executor = _get_executor(os.getpid(), BACKGROUND_THREAD_COUNT * thread_count, "team")
+    calls = [executor.submit(function) for _ in range(thread_count - 1)]
+    try:
+        function()
+    finally:
+        wait(calls)
+    for call in calls:
+        call.result()
+
+
 def map_tasks(
     function: Callable[..., Result], tasks: Sequence[Sequence[Any]], thread_count: int
 ) -> list[Result]:

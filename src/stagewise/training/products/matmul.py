@@ -1,8 +1,7 @@
-"""Products of batches of float32 matrices, in tiles on the task threads."""
-
-import itertools
+"""Products of batches of float32 matrices, in tiles on the threads of a team."""
 
 import numpy as np
+from numba import types
 
 from stagewise.exact.cpu.matrices import (
     Matrix,
@@ -20,17 +19,29 @@ from stagewise.exact.cpu.matrices import (
 )
 from stagewise.exact.cpu.tiles import TILE_ROW_COUNT, TILE_WIDTH
 from stagewise.jit import compile_helper, compile_kernel
-from stagewise.numerics import parallel
 from stagewise.numerics.vectors import LANE_COUNT
-from stagewise.training.products.operands import ROW_MULTIPLE, Precision, pack_operand, view_matrix
+from stagewise.training.products.operands import (
+    ROW_MULTIPLE,
+    Operand,
+    count_groups,
+    count_operand_vectors,
+    pack_group,
+    view_matrix,
+    view_operand,
+)
 from stagewise.training.products.registers import FASTEST_PRECISION, add_block_product
+from stagewise.training.products.team import TEAM_TYPE, Team, claim_task, get_task_index
 
 TASK_SIZE = 384
 """The rows and columns of the output that one task computes. A multiple of `ROW_MULTIPLE`."""
 _PREFETCH_SIZE = -(-TILE_ROW_COUNT * TILE_WIDTH // 48) * LANE_COUNT
 """The values of each operand that one block prefetches. A task's blocks then cover all of them."""
-_TERMS_PER_ELEMENT = 128
-"""This many terms of a product take as long as one element of an element-wise operation."""
+_FASTEST_PRECISION = int(FASTEST_PRECISION)
+
+Workspace = tuple[Team, np.ndarray, int]
+"""The team, its aligned scratch [vectors, lanes] for both operands, and `TASK_SIZE`."""
+WORKSPACE_TYPE = types.Tuple((TEAM_TYPE, types.float32[:, ::1], types.int64))
+BATCH_TYPE = types.float32[:, :, :]
 
 
 @compile_helper
@@ -106,17 +117,12 @@ def _store_transposed(output: Matrix, sums: np.ndarray, is_diagonal: bool) -> No
     keep_alive(block)
 
 
-@compile_kernel(
-    f"void({'f4[:, :, :], ' * 2}{'f4[:, :, :, :, ::1], i2[:, :, ::1], ' * 2}"
-    "f4[:, ::1], i8, b1, i8, i8, i8)"
-)
+@compile_helper
 def _compute_tile(
     outputs: np.ndarray,
     addends: np.ndarray,
-    left: np.ndarray,
-    left_counts: np.ndarray,
-    right: np.ndarray,
-    right_counts: np.ndarray,
+    left: Operand,
+    right: Operand,
     factors: np.ndarray,
     precision: int,
     is_symmetric: bool,
@@ -133,10 +139,10 @@ def _compute_tile(
         sums.reshape(-1)[:] = 0
         _sum_segments(
             sums,
-            left[matrix, :, row // LANE_COUNT :],
-            left_counts[matrix, :, row // LANE_COUNT :],
-            right[matrix, :, column // LANE_COUNT :],
-            right_counts[matrix, :, column // LANE_COUNT :],
+            left.segments[matrix, :, row // LANE_COUNT :],
+            left.word_counts[matrix, :, row // LANE_COUNT :],
+            right.segments[matrix, :, column // LANE_COUNT :],
+            right.word_counts[matrix, :, column // LANE_COUNT :],
             precision,
             is_diagonal,
         )
@@ -146,32 +152,59 @@ def _compute_tile(
             _store_transposed(view_matrix(outputs[matrix, columns, rows]), sums, is_diagonal)
 
 
+@compile_kernel(
+    types.void(
+        WORKSPACE_TYPE,
+        *[BATCH_TYPE] * 3,
+        types.boolean,
+        types.int64,
+        BATCH_TYPE,
+        types.float32[:, ::1],
+    )
+)
 def multiply_matrices(
+    workspace: Workspace,
     output: np.ndarray,
     left: np.ndarray,
-    right: np.ndarray | None,
-    precision: Precision,
-    factor: float | np.ndarray = 1.0,
-    addend: np.ndarray | None = None,
-    addend_factor: float | np.ndarray = 1.0,
+    right: np.ndarray,
+    is_symmetric: bool,
+    precision: int,
+    addend: np.ndarray,
+    factors: np.ndarray,
 ) -> None:
-    """Assign `factor * left @ right + addend_factor * addend`, with at least `precision`.
+    """Assign `factors[:, 0] * left @ right.mT + factors[:, 1] * addend`, with at least `precision`.
 
     Each array is [matrices, rows, columns], and `output` may be one of the others. `output` and
-    `addend` have contiguous rows. A factor may have a value for each matrix. `right=None` stands
-    for `left.mT`, and halves the arithmetic. `addend` must then be symmetric.
+    `addend` have contiguous rows. `is_symmetric` halves the arithmetic. `right` must then be
+    `left`, and `addend` symmetric.
     """
-    precision = min(precision, FASTEST_PRECISION)
-    thread_count = parallel.get_task_thread_count(output.size * left.shape[2] // _TERMS_PER_ELEMENT)
-    operand = pack_operand(left, precision, thread_count)
-    other = operand if right is None else pack_operand(right.mT, precision, thread_count)
-    factors = np.empty((len(output), 2), np.float32)
-    factors[:, 0], factors[:, 1] = factor, 0 if addend is None else addend_factor
-    arrays = (output, output if addend is None else addend, *operand, *other, factors)
-    starts = itertools.product(*(range(0, count, TASK_SIZE) for count in output.shape[1:]))
-    tasks = [
-        (*arrays, int(precision), right is None, TASK_SIZE, row, column)
-        for row, column in starts
-        if row <= column or right is not None
-    ]
-    parallel.map_tasks(_compute_tile, tasks, thread_count)
+    (team, scratch, size), precision = workspace, min(precision, _FASTEST_PRECISION)
+    offset = 0 if is_symmetric else count_operand_vectors(left.shape, precision)
+    first = view_operand(scratch, left.shape, precision)
+    second = view_operand(scratch[offset:], right.shape, precision)
+    first_count = 0 if is_symmetric else count_groups(first)
+    while claim_task(team, first_count + count_groups(second)):
+        task = get_task_index(team)
+        source, operand = (left, first) if task < first_count else (right, second)
+        pack_group(source, precision, operand, task if task < first_count else task - first_count)
+    column_count = -(-output.shape[2] // size)
+    while claim_task(team, -(-output.shape[1] // size) * column_count):
+        task = get_task_index(team)
+        row, column = task // column_count * size, task % column_count * size
+        if row <= column or not is_symmetric:
+            _compute_tile(
+                output, addend, first, second, factors, precision, is_symmetric, size, row, column
+            )
+
+
+@compile_helper
+def repeat_factors(matrices: np.ndarray, product_factor: float, addend_factor: float) -> np.ndarray:
+    factors = np.empty((len(matrices), 2), np.float32)
+    factors[:, 0], factors[:, 1] = product_factor, addend_factor
+    return factors
+
+
+def count_product_vectors(shape: tuple[int, int, int], column_count: int, precision: int) -> int:
+    """Return the scratch vectors of a product. `column_count` is 0 for a symmetric one."""
+    shapes = shape, (shape[0], column_count, shape[2])
+    return sum(count_operand_vectors(item, min(precision, _FASTEST_PRECISION)) for item in shapes)

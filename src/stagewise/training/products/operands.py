@@ -13,7 +13,6 @@ import numpy as np
 from stagewise.exact.cpu.matrices import (
     VECTOR_BYTES,
     Matrix,
-    allocate_aligned,
     allocate_padded,
     keep_alive,
     load_masked,
@@ -35,7 +34,6 @@ from stagewise.exact.cpu.vectors import (
     view_as_floats,
 )
 from stagewise.jit import compile_helper, compile_kernel, inline_helper
-from stagewise.numerics.parallel import map_tasks
 from stagewise.numerics.vectors import LANE_COUNT
 
 
@@ -64,7 +62,6 @@ _ROTATION_SIZE = 256
 _ROTATION_SIGNS = np.random.default_rng(0).choice([-1, 1], _ROTATION_SIZE).astype(np.float32) / 16
 _GROUP_PANEL_COUNT = 8
 """The panels that are read together, so that a transposed source is read in runs of 512 bytes."""
-_TASK_PANEL_COUNT = 32
 
 
 class Operand(NamedTuple):
@@ -149,56 +146,67 @@ def _read_panels(panels: np.ndarray, source: Matrix, is_transposed: bool) -> Non
             store_vector(target, column // LANE_COUNT, row * LANE_COUNT, vector)
 
 
-@compile_kernel("void(f4[:, :, :], b1, i8, f4[:, :, :, :, ::1], i2[:, :, ::1], i8, i8)")
-def _pack_panels(
-    sources: np.ndarray,
-    is_transposed: bool,
-    precision: int,
-    segments: np.ndarray,
-    word_counts: np.ndarray,
-    start: int,
-    stop: int,
-) -> None:
+@compile_helper
+def pack_group(sources: np.ndarray, precision: int, operand: Operand, group: int) -> None:
+    """`sources` is [matrices, rows, terms], with contiguous rows or contiguous columns."""
     size, height = precision * SEGMENT_WORD_COUNT, _GROUP_PANEL_COUNT * LANE_COUNT
     multiple = _ROTATION_SIZE if precision == Precision.INT8 else precision
+    first_panel, (segments, word_counts) = group * _GROUP_PANEL_COUNT, operand
+    stop = min(first_panel + _GROUP_PANEL_COUNT, -(-sources.shape[1] // LANE_COUNT))
+    word_counts[:, :, first_panel : first_panel + _GROUP_PANEL_COUNT] = 0
+    is_transposed = sources.shape[2] > 1 and sources.strides[2] != sources.itemsize
     # The additional vector keeps the panels in different cache sets.
     scratch = allocate_padded(_GROUP_PANEL_COUNT * (size + 1), LANE_COUNT)
     panels = scratch.reshape(_GROUP_PANEL_COUNT, size + 1, LANE_COUNT)
     for matrix in range(len(sources)):
-        source = view_matrix(sources[matrix])
-        for first_panel in range(start, stop, _GROUP_PANEL_COUNT):
-            for segment in range(segments.shape[1]):
-                row, term = first_panel * LANE_COUNT, segment * size
-                block = slice_columns(slice_rows(source, row, height), term, size)
-                if is_transposed:
-                    block = slice_columns(slice_rows(source, term, size), row, height)
-                _read_panels(panels, block, is_transposed)
-                count = block.row_count if is_transposed else block.column_count
-                padded_count = count + -count % multiple
-                panels[:, count:padded_count] = 0
-                for panel in range(first_panel, min(first_panel + _GROUP_PANEL_COUNT, stop)):
-                    address = view_array(panels[panel - first_panel]).address
-                    values = Matrix(address, VECTOR_BYTES, padded_count, LANE_COUNT)
-                    target = view_array(segments[matrix, segment, panel])
-                    word_counts[matrix, segment, panel] = _pack_segment(target, values, precision)
+        source = view_matrix(sources[matrix].T if is_transposed else sources[matrix])
+        for segment in range(segments.shape[1]):
+            row, term = first_panel * LANE_COUNT, segment * size
+            block = slice_columns(slice_rows(source, row, height), term, size)
+            if is_transposed:
+                block = slice_columns(slice_rows(source, term, size), row, height)
+            _read_panels(panels, block, is_transposed)
+            count = block.row_count if is_transposed else block.column_count
+            padded_count = count + -count % multiple
+            panels[:, count:padded_count] = 0
+            for panel in range(first_panel, stop):
+                address = view_array(panels[panel - first_panel]).address
+                values = Matrix(address, VECTOR_BYTES, padded_count, LANE_COUNT)
+                target = view_array(segments[matrix, segment, panel])
+                word_counts[matrix, segment, panel] = _pack_segment(target, values, precision)
     keep_alive(scratch)
 
 
-def pack_operand(matrices: np.ndarray, precision: Precision, thread_count: int) -> Operand:
-    """`matrices` is [matrices, rows, terms], with contiguous rows or contiguous columns."""
-    matrix_count, row_count, term_count = matrices.shape
+@inline_helper
+def count_groups(operand: Operand) -> int:
+    return int(-(-operand.word_counts.shape[2] // _GROUP_PANEL_COUNT))
+
+
+@compile_helper
+def _compute_shape(shape: tuple[int, int, int], precision: int) -> tuple[int, int, int, int]:
+    """Return that of `Operand.segments`, without the lanes."""
+    matrix_count, row_count, term_count = shape
     word_count = -(-term_count // precision)
     segment_count = -(-word_count // SEGMENT_WORD_COUNT)
-    if precision is Precision.INT8 or segment_count > 1:
+    if precision == Precision.INT8 or segment_count > 1:
         word_count = SEGMENT_WORD_COUNT
-    shape = matrix_count, segment_count, (row_count + -row_count % ROW_MULTIPLE) // LANE_COUNT
-    word_counts = np.zeros(shape, np.int16)
-    vectors = allocate_aligned(word_counts.size * (HEADER_ROW_COUNT + word_count), LANE_COUNT)
-    operand = Operand(vectors.reshape(*shape, -1, LANE_COUNT), word_counts)
-    is_transposed = term_count > 1 and matrices.strides[2] != matrices.itemsize
-    arguments = (matrices.mT if is_transposed else matrices, is_transposed, int(precision))
-    panel_count = -(-row_count // LANE_COUNT)
-    stride = _TASK_PANEL_COUNT if thread_count > 1 else panel_count
-    ranges = ((start, min(start + stride, panel_count)) for start in range(0, panel_count, stride))
-    map_tasks(_pack_panels, [(*arguments, *operand, *item) for item in ranges], thread_count)
-    return operand
+    panel_count = (row_count + -row_count % ROW_MULTIPLE) // LANE_COUNT
+    return matrix_count, segment_count, panel_count, HEADER_ROW_COUNT + word_count
+
+
+@compile_kernel("i8(UniTuple(i8, 3), i8)")
+def count_operand_vectors(shape: tuple[int, int, int], precision: int) -> int:
+    """Return the scratch vectors for an operand [matrices, rows, terms]."""
+    matrix_count, segment_count, panel_count, vector_count = _compute_shape(shape, precision)
+    count = matrix_count * segment_count * panel_count
+    return count * vector_count + -(-count // (2 * LANE_COUNT))
+
+
+@compile_helper
+def view_operand(scratch: np.ndarray, shape: tuple[int, int, int], precision: int) -> Operand:
+    """`scratch` is [vectors, lanes]."""
+    sizes = _compute_shape(shape, precision)
+    count = sizes[0] * sizes[1] * sizes[2]
+    word_counts = scratch[count * sizes[3] :].reshape(-1).view(np.int16)[:count]
+    segments = scratch[: count * sizes[3]].reshape(*sizes, LANE_COUNT)
+    return Operand(segments, word_counts.reshape(sizes[:3]))

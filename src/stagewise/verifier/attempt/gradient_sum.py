@@ -30,13 +30,13 @@ TASK_TILE_COUNT = 1024
 _UPLOADS_TYPE = types.ListType(OPERANDS_TYPE)
 
 
-@compile_kernel(_UPLOADS_TYPE())
+@compile_kernel(_UPLOADS_TYPE(), nogil=False)
 def _create_upload_list() -> list[DecoderOperands]:
     """The Python methods of `typed.List` would be compiled in every process."""
     return typed.List.empty_list(OPERANDS_TYPE)
 
 
-@compile_kernel(types.void(_UPLOADS_TYPE, OPERANDS_TYPE))
+@compile_kernel(types.void(_UPLOADS_TYPE, OPERANDS_TYPE), nogil=False)
 def _append_upload(uploads: list[DecoderOperands], operands: DecoderOperands) -> None:
     uploads.append(operands)
 
