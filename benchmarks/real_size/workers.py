@@ -63,7 +63,10 @@ class Replies:
         self._outputs = self._input_gradients = list(map(create_result, payloads, residuals))
         if layout.is_last:
             losses = torch.linspace(5, 6, layout.model.sequence_length)
-            self._outputs = [create_result(*codecs.encode_outputs(losses[None]))]
+            [payload] = residuals = codecs.encode_outputs(losses[None])
+            if codecs.residual is not None:
+                residuals = codecs.residual.compress([payload], operands[:1])
+            self._outputs = [create_result(payload, *residuals)]
         if layout.is_first:
             self._input_gradients = [create_result(b"")]
         self._upload_codecs: dict[int, str] = {}
