@@ -38,6 +38,7 @@ from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.node import Verifier
 from stagewise.verifier.scheduling.strikes import StageStrikes
 from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.upload_transfer import UploadTransfer
 from stagewise.verifier.work_items import list_observations
 from stagewise.worker.joining import Joiner
 from tests.simulator.attacks import force_attack
@@ -170,10 +171,10 @@ def ignore_one_changed_bit(monkeypatch):
 def trust_the_digest_of_an_upload(monkeypatch):
     force_attack(monkeypatch, "changed_bit,target=weight_gradient,bit=0,sends_true_digests=true")
 
-    async def accept_first_part(tasks, link, claim):
-        return len(claim.payload) == tasks.pool.upload_sizes[claim.upload_format.codec]
+    async def accept_first_part(transfer):
+        return len(transfer._claim.payload) == transfer._size
 
-    monkeypatch.setattr(StageTasks, "fetch_upload", accept_first_part)
+    monkeypatch.setattr(UploadTransfer, "fetch_payload", accept_first_part)
 
 
 def restart_without_baselines(monkeypatch):

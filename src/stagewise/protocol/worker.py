@@ -346,7 +346,7 @@ class Upload(Message, frozen=True):
 
 
 class FetchUpload(Message, frozen=True):
-    """Send more bytes of the upload with this codec `seed`. Its last byte releases the upload."""
+    """Send more bytes of the upload with this codec `seed`. A `size` of 0 releases the upload."""
 
     attempt: AttemptId
     seed: int

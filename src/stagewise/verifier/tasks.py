@@ -1,14 +1,12 @@
 """The tasks that a verifier gives a worker. Each reply becomes a claim."""
 
 import asyncio
-import mmap
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.worker_states import Origin
-from stagewise.numerics.buffers import REUSE_MIN_BYTES, allocate_bytes
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import AttemptId
@@ -20,7 +18,6 @@ from stagewise.protocol.worker import (
     MAX_TASK_SIZE,
     AddGradient,
     Backward,
-    FetchUpload,
     Forward,
     ResultFormat,
     TakeOver,
@@ -28,7 +25,6 @@ from stagewise.protocol.worker import (
     Upload,
     UploadFormat,
     WeightGradient,
-    compute_digest,
 )
 from stagewise.relay.results import decode_results, describe_wrong_sizes, select_hand_off_host
 from stagewise.transport.connection import Reply
@@ -232,54 +228,6 @@ class StageTasks:
         claim = UploadClaim(link.worker_id, reply.digest, origin, share, upload_format)
         claim.payload, claim.flag = reply.payload, None if is_finite else NOT_FINITE_FLAG
         return claim
-
-    async def fetch_upload(self, link: WorkerLink, claim: UploadClaim) -> bool:
-        """Complete `claim.payload`. Return whether it has arrived, and has the claimed digest.
-
-        `link` is the claimant, or an auditor that has sent the same digest and sends all bytes.
-        """
-        size = self.codecs.get_gradient_codec(claim.upload_format.codec).payload_size
-        origin, seed = claim.origin, claim.upload_format.seed
-        start = stride = len(claim.payload)
-        if is_audited := link.worker_id != claim.worker_id:
-            origin, start = claim.reviews[link.worker_id].origin, 0
-            stride = link.timing.compute_slice_size(link.timing.uplink)
-        payload = (array := allocate_bytes(size)).data
-        if size >= REUSE_MIN_BYTES:  # Page faults would otherwise stall the event loop.
-            await self.host.run_blocking(array[:: mmap.PAGESIZE].fill, 0)
-        payload[:start] = claim.payload[:start]
-        fetches = {
-            offset: self.send_task(
-                link,
-                FetchUpload(self.attempt, seed, offset, stride, is_audited),
-                WeightGradient,
-                RequestCost(RequestKind.TRANSFER, reply_size=min(stride, size - offset)),
-                Queue.UPLOADS,
-            )
-            for offset in range(start, size, stride)
-        }
-        try:
-            # Each part is checked and released on arrival, so that parts cannot accumulate.
-            for offset in list(fetches):
-                reply, part = await fetches.pop(offset), payload[offset : offset + stride]
-                if reply is None:
-                    return False
-                if is_audited and not reply.payload:  # It has released the upload.
-                    if offset:
-                        self.pool.add_failure(link.worker_id)
-                    return False
-                if not self.check_sizes(link, origin, [reply.payload], [len(part)]):
-                    return False
-                part[:] = reply.payload
-        finally:
-            for fetch in fetches.values():
-                fetch.cancel()
-        if await self.host.run_blocking(compute_digest, payload) != claim.digest:
-            detail = "its upload did not have the digest that it had sent"
-            self.pool.strikes.add_strike(link.worker_id, origin, "malformed", detail)
-            return False
-        claim.payload = payload
-        return True
 
     def check_sizes(
         self, link: WorkerLink, origin: Origin, payloads: Sequence[Buffer], expected: list[int]

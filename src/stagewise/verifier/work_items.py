@@ -1,7 +1,7 @@
 """What a verifier keeps about each microbatch and each upload of an attempt."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -67,9 +67,10 @@ class UploadClaim(Claim):
     share: list["WorkItem"]
     upload_format: UploadFormat
     payload: memoryview = field(default_factory=lambda: memoryview(b""))
-    """Only the first part, until `StageTasks.fetch_upload` has succeeded."""
+    """Only the first part, until an `UploadTransfer` has succeeded."""
     magnitude: float = 0.0
     """See `detection.uploads.magnitude`."""
+    on_equal_review: Callable[[WorkerLink], None] | None = None
 
     def list_supporter_ids(self) -> list[int]:
         """Wrong hand-offs make a violation of a true upload, so their opponents do not count."""

@@ -91,7 +91,7 @@ class WorkerAttempt:
 
     def fetch_upload(self, request: FetchUpload, checks_digest: bool) -> WeightGradient:
         upload = self._uploads[request.seed]
-        if request.offset + request.size >= len(upload.payload):
+        if not request.size:
             del self._uploads[request.seed]
         return read_upload_part(upload, request, checks_digest)
 

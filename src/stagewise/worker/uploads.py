@@ -10,7 +10,7 @@ def read_upload_part(
 ) -> WeightGradient:
     """With `checks_digest`, withhold the last byte if the upload has changed in memory."""
     stop = request.offset + request.size
-    is_checked = checks_digest and stop >= len(upload.payload)
+    is_checked = checks_digest and request.offset < len(upload.payload) <= stop
     if is_checked and compute_digest(upload.payload) != upload.digest:
         raise DeviceFaultError("the stored upload differs from its digest")
     return WeightGradient(upload.payload[request.offset : stop])

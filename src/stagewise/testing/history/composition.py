@@ -79,7 +79,7 @@ def find_auditors(history: History, step: CommittedStep, stage_index: int) -> di
 def _list_stage_results(
     history: History, step: CommittedStep, stage_index: int
 ) -> list[ResultSent]:
-    """An upload also counts as transferred if an auditor has sent bytes with the claimed digest."""
+    """An upload also counts as transferred if its auditors or parts have the claimed digest."""
     results = [
         result
         for name in _list_eligible_names(history, step, stage_index)
@@ -89,12 +89,29 @@ def _list_stage_results(
         (item.result_ids, item.outputs)
         for item in results
         if item.kind == "transfer" and not item.microbatches
-    }
+    } | _assemble_uploads(history, results)
     return results + [
         replace(item, kind="transfer")
         for item in results
         if item.kind == "upload" and (item.result_ids, item.outputs) in copies
     ]
+
+
+def _assemble_uploads(
+    history: History, results: Sequence[ResultSent]
+) -> set[tuple[tuple[Digest], tuple[Digest]]]:
+    """Return the result ID and digest of each worker's own parts, and of all workers' together.
+
+    An honest worker's part replaces an attacker's.
+    """
+    contents = defaultdict[tuple[Digest, str | None], bytearray](bytearray)
+    for item in sorted(results, key=lambda item: item.node not in history.attacks):
+        if (part := item.part) is None:
+            continue
+        for content in (contents[part.upload_id, item.node], contents[part.upload_id, None]):
+            content += bytes(max(0, part.offset - len(content)))
+            content[part.offset : part.offset + len(part.content)] = part.content
+    return {((key,), (compute_digest(bytes(item)),)) for (key, _), item in contents.items()}
 
 
 def _find_confirmations(

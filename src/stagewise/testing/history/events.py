@@ -15,8 +15,9 @@ from stagewise.protocol.records import AttemptId, StageCommit
 
 OPERATOR_NODE = "operator"
 Digest = str
-TaskKind = Literal["forward", "backward", "takeover", "upload", "transfer", "audit"]
-"""An `upload` has the digest that the worker claims, and a `transfer` that of all its bytes."""
+TaskKind = Literal["forward", "backward", "takeover", "upload", "transfer", "part", "audit"]
+"""An `upload` has the digest that the worker claims, and a `transfer` that of all its bytes.
+If they need several replies, each is a `part`."""
 _DIGEST_SIZE = 8
 
 
@@ -51,6 +52,14 @@ class TaskReceived(Event, frozen=True):
     audit_inputs: tuple[Digest, ...] = ()
 
 
+class UploadPart(msgspec.Struct, frozen=True):
+    """Some bytes of the upload with the result ID `upload_id`."""
+
+    upload_id: Digest
+    offset: int
+    content: bytes
+
+
 class ResultSent(Event, frozen=True):
     """A worker answered a task."""
 
@@ -65,6 +74,7 @@ class ResultSent(Event, frozen=True):
     replica_hash: str | None = None
     result_ids: tuple[Digest, ...] = ()
     """For each of `outputs`, a hash of all the arguments that determine it."""
+    part: UploadPart | None = None
 
     def list_claims(self) -> list[tuple[Digest, Digest]]:
         return list(zip(self.result_ids, self.outputs, strict=True))

@@ -3,9 +3,8 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
-from blake3 import blake3
 from msgspec.structs import replace
 
 from stagewise.codecs.stage import StageCodecs
@@ -30,6 +29,7 @@ from stagewise.testing.history.events import (
     Digest,
     ResultSent,
     TaskKind,
+    UploadPart,
     compute_digest,
     compute_digests,
     shorten_digest,
@@ -59,11 +59,9 @@ class _Passes:
         return compute_digest(repr((upload_format, *map(self.gradient_ids.get, keys))).encode())
 
 
-@dataclass
-class _Transfer:
+class _Transfer(NamedTuple):
     claim: ResultSent
-    missing_size: int
-    hasher: blake3 = field(default_factory=blake3)
+    size: int
 
 
 class ResultRecorder:
@@ -80,9 +78,10 @@ class ResultRecorder:
             return [self._describe_hand_offs(task, reply.payloads)]
         if isinstance(task, Upload) and isinstance(reply, WeightGradient):
             claim = self._describe_claim(task, reply.digest)
-            return [claim, *self._add_part((task.attempt, task.upload_format.seed), reply.payload)]
+            key = task.attempt, task.upload_format.seed
+            return [claim, *self._describe_part(key, 0, reply.payload)]
         if isinstance(task, FetchUpload) and isinstance(reply, WeightGradient):
-            return self._add_part((task.attempt, task.seed), reply.payload)
+            return self._describe_part((task.attempt, task.seed), task.offset, reply.payload)
         if isinstance(task, Audit) and isinstance(reply, Digests):
             return [self._describe_audit(task, reply.content)]
         if isinstance(task, TakeOver) and isinstance(reply, Done):
@@ -129,15 +128,15 @@ class ResultRecorder:
         size = self._codecs.get_gradient_codec(upload_format.codec).payload_size
         self._transfers[claim.attempt, upload_format.seed] = _Transfer(claim, size)
 
-    def _add_part(self, key: tuple[AttemptId, int], part: memoryview) -> list[ResultSent]:
-        transfer = self._transfers[key]
-        transfer.hasher.update(part)
-        transfer.missing_size -= len(part)
-        if transfer.missing_size:
-            return []
-        del self._transfers[key]
-        outputs = (shorten_digest(transfer.hasher.digest()),)
-        return [replace(transfer.claim, kind="transfer", outputs=outputs)]
+    def _describe_part(
+        self, key: tuple[AttemptId, int], offset: int, content: memoryview
+    ) -> list[ResultSent]:
+        claim, size = self._transfers[key]
+        if len(content) == size:
+            return [replace(claim, kind="transfer", outputs=(compute_digest(bytes(content)),))]
+        part = UploadPart(claim.result_ids[0], offset, bytes(content))
+        event = ResultSent("part", claim.attempt, (), part=part, node=self._name)
+        return [event] if content else []
 
     def _describe_audit(self, task: Audit, content: bytes) -> ResultSent:
         passes = _Passes() if task.summed_count is None else self._audited_sum

@@ -14,6 +14,7 @@ from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.audits.audit import start_audit
 from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.audits.random_operands import draw_operands
+from stagewise.verifier.upload_transfer import UploadTransfer
 from stagewise.verifier.work_items import WorkItem, list_observations
 
 
@@ -65,7 +66,9 @@ async def _repeat_and_verify(
         await inspection.inspect_results(key, share)
     codec = tasks.pool.capacity.choose_gradient_codec(link.timing, len(share))
     upload = await tasks.request_upload(share, codec)
-    if upload is None or upload.flag or not await tasks.fetch_upload(link, upload):
+    if upload is None or upload.flag:
+        return None
+    if not await UploadTransfer(tasks, link, upload).fetch_payload():
         return None
     await inspection.inspect_upload(upload, is_repeated=False)
     await start_audit(auditors, share, auditors.quorum.size, upload)

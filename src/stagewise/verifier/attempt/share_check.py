@@ -2,12 +2,14 @@
 
 import asyncio
 import enum
+import functools
 from collections.abc import Sequence
 
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.audits.audit import start_audit
 from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.upload_transfer import UploadTransfer
 from stagewise.verifier.work_items import UploadClaim
 
 
@@ -48,13 +50,18 @@ class ShareCheck:
             self._inspection.record_upload_flag(upload)
             await self._first_audit
             return self._decide_verdict()
-        fetch = asyncio.create_task(self._fetch_payload())
+        transfer = UploadTransfer(self._tasks, self.link, upload)
+        transfer.expects_auditors = True
+        upload.on_equal_review = functools.partial(self._add_sender, transfer)
+        fetch = asyncio.create_task(self._fetch_payload(transfer))
         try:
             await self._first_audit
+            transfer.stop_expecting_auditors()
             if self._auditors.is_outvoted(upload.worker_id) and not upload.is_confirmed:
                 return self._decide_verdict()
-            self._has_payload = await fetch or await self._fetch_from_auditors()
+            self._has_payload = await fetch or await self._fetch_from_one_worker(transfer)
         finally:
+            upload.on_equal_review = None
             fetch.cancel()
         if self._has_payload:
             is_repeated = upload.is_audited and bool(upload.is_confirmed and upload.reviews)
@@ -70,22 +77,34 @@ class ShareCheck:
         await start_audit(self._auditors, upload.share, self._auditor_count, upload, added_links)
         return self._decide_verdict()
 
-    async def _fetch_payload(self) -> bool:
+    async def _fetch_payload(self, transfer: UploadTransfer) -> bool:
         tasks, pool = self._tasks, self._tasks.pool
         size = pool.upload_sizes[self.upload.upload_format.codec]
         await pool.upload_budget.reserve_bytes(tasks.attempt, size)
-        return await tasks.fetch_upload(self.link, self.upload)
+        return await transfer.fetch_payload()
 
-    async def _fetch_from_auditors(self) -> bool:
-        """They have computed the same bytes, so a failed transfer needs no new claim or audit."""
+    def _add_sender(self, transfer: UploadTransfer, link: WorkerLink) -> None:
+        """After a strike, a worker vouches only for a whole upload, whose digest it checks."""
+        has_strike = self._tasks.pool.detector.count_strikes(link.worker_id)
+        if not (has_strike or self._auditors.needs_quorum(self.upload) or link is self.link):
+            transfer.add_auditor(link)
+
+    async def _fetch_from_one_worker(self, failed: UploadTransfer) -> bool:
+        """Auditors have computed the same bytes, so a failed transfer needs no new claim or audit.
+
+        The right bytes then show who sent wrong parts.
+        """
         upload, links = self.upload, self._tasks.pool.links
-        if not upload.is_confirmed or self._auditors.needs_quorum(upload):
+        if not upload.is_confirmed:
             return False
-        sources = [links[key] for key in upload.list_supporter_ids()[1:] if key in links]
+        sources = [] if failed.has_source_failed else [self.link]
+        if not self._auditors.needs_quorum(upload):
+            sources += [links[key] for key in upload.list_supporter_ids()[1:] if key in links]
         for link in sorted(sources, key=lambda link: -link.timing.uplink):
             if link.is_overdue or link.worker_id in self._auditors.collect_excluded_ids():
                 continue
-            if await self._tasks.fetch_upload(link, upload):
+            if await UploadTransfer(self._tasks, link, upload).fetch_payload():
+                await failed.blame_wrong_parts()
                 return True
         return False
 

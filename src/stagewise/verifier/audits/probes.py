@@ -28,6 +28,7 @@ from stagewise.verifier.audits.random_operands import draw_operands
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.tasks import LateReply, StageTasks
+from stagewise.verifier.upload_transfer import UploadTransfer
 from stagewise.verifier.work_items import Claim, Result, Review, UploadClaim, WorkItem
 
 PROBE_INTERVAL_ATTEMPTS = 8
@@ -269,7 +270,7 @@ class Probes:
                 self._pool.strikes.add_strike(link.worker_id, result.origin, "malformed", detail)
                 return
         if upload is not None and not upload.is_violation:
-            await tasks.fetch_upload(link, upload)
+            await UploadTransfer(tasks, link, upload).fetch_payload()
 
 
 def _copy_reviews(claim: Claim, tested_id: int) -> dict[int, Review]:

@@ -84,5 +84,8 @@ class ReviewRequest:
             # An auditor cannot retract its review.
             claim.reviews.setdefault(self.link.worker_id, Review(digest, self._origin))
             is_contradicted |= digest != claim.digest
+        last = claims[-1]
+        if isinstance(last, UploadClaim) and last.on_equal_review and not is_contradicted:
+            last.on_equal_review(self.link)
         if is_contradicted or not self._replies:
             self._on_change()

@@ -5,13 +5,13 @@ import enum
 import logging
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
-from itertools import chain, count, takewhile
-from typing import Any
+from itertools import chain, count, dropwhile, islice, takewhile
+from typing import Any, Protocol
 
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.worker import Ready, WeightsDelta
+from stagewise.protocol.worker import FetchUpload, Ready, WeightsDelta
 from stagewise.relay.store import RelayError
 from stagewise.transport.connection import TICK_SECONDS, Connection, Reply
 from stagewise.verifier.scheduling.pacing import Load, Pacer, Resource, sum_loads
@@ -50,6 +50,16 @@ PACED_RESOURCES = {
     Queue.AUDITS: (Resource.DOWNLINK, Resource.DEVICE),
 }
 """In order of priority."""
+
+
+class SpareTransfer(Protocol):
+    """An upload of another worker, of which this one can send parts."""
+
+    def get_priority(self) -> tuple[int, float]:
+        """The lowest value comes first."""
+
+    def request_spare_part(self, link: "WorkerLink") -> bool:
+        """Add a request to `Queue.UPLOADS`, or return False to get no further call."""
 
 
 @dataclass(eq=False, slots=True)
@@ -122,6 +132,7 @@ class WorkerLink:
         self._queues = {queue: deque[Request]() for queue in Queue}
         self._blocked: dict[str, list[Request]] = {}
         """By the hash of a replica whose delta is still queued, the requests that need it."""
+        self._spare_transfers: list[SpareTransfer] = []
         self._pacer = Pacer()
         self._pacing_timer: asyncio.TimerHandle | None = None
         self._head_start_time = 0.0
@@ -194,6 +205,29 @@ class WorkerLink:
             self._enqueue_request(request)
         return result
 
+    def add_spare_transfer(self, transfer: SpareTransfer) -> None:
+        """It gets the time in which the uplink would be idle."""
+        if transfer not in self._spare_transfers:
+            self._spare_transfers.append(transfer)
+            self._advance_queues()
+
+    def count_queued_bytes(self, results: Container[asyncio.Future[Any]]) -> int:
+        """Return the size of the queued parts of uploads, up to the last one among `results`."""
+        parts = reversed(self._queues[Queue.UPLOADS])
+        earlier = dropwhile(lambda request: request.result not in results, parts)
+        return sum(request.cost.reply_size for request in earlier)
+
+    def withdraw_last_part(
+        self, results: Container[asyncio.Future[Any]]
+    ) -> asyncio.Future[Any] | None:
+        """Remove the last queued part of an upload that is among `results`, and return it."""
+        queue = self._queues[Queue.UPLOADS]
+        for request in reversed(queue):
+            if request.result in results:
+                queue.remove(request)
+                return request.result
+        return None
+
     def set_held(self, number: int, is_held: bool) -> None:
         for index, request in enumerate(self.pending):
             if request.number == number:
@@ -217,10 +251,15 @@ class WorkerLink:
     def _enqueue_request(self, request: Request) -> None:
         if request.queue is None:
             self._start_request(request)
-        else:
-            self._queues[request.queue].append(request)
-            if len(self._queues[request.queue]) == 1:
-                self._advance_queues()
+            return
+        queue = self._queues[request.queue]
+        index = len(queue)
+        if isinstance(message := request.message, FetchUpload):  # Attempts end in order.
+            while index and _get_attempt_number(queue[index - 1]) > message.attempt.number:
+                index -= 1
+        queue.insert(index, request)
+        if len(queue) == 1:
+            self._advance_queues()
 
     def _advance_queues(self, min_time: float = 0.0) -> None:
         """Send the bulk requests that are due. A timer for `min_time` can fire slightly early."""
@@ -231,10 +270,25 @@ class WorkerLink:
                 self._start_request(queue.popleft())
             if queue:
                 next_time = min(next_time, send_time)
+        has_idle_time = bool(self._spare_transfers and not self._queues[Queue.UPLOADS])
+        if has_idle_time and (send_time := self._get_send_time(Queue.UPLOADS)) > now:
+            next_time, has_idle_time = min(next_time, send_time), False
         if self._pacing_timer is not None:
             self._pacing_timer.cancel()
         if next_time < math.inf:
             self._pacing_timer = loop.call_at(next_time, self._advance_queues, next_time)
+        if has_idle_time:
+            self._request_spare_part(now)
+
+    def _request_spare_part(self, now: float) -> None:
+        """The new request advances the queues too, and must find no other transfer to start."""
+        transfers, self._spare_transfers = self._spare_transfers, []
+        transfers.sort(key=lambda transfer: transfer.get_priority())
+        while transfers and not transfers[0].request_spare_part(self):
+            del transfers[0]
+        self._spare_transfers += transfers
+        if transfers:
+            self._advance_queues(now)
 
     def _get_send_time(self, key: Queue) -> float:
         """The requests of a probe leave together, because its weights can expire in between."""
@@ -243,7 +297,7 @@ class WorkerLink:
             return request.queue is key and (request.has_deadline or key is Queue.WEIGHTS)
 
         pending_count = sum(map(is_paced, self.pending))
-        if not (pending_count and is_paced(self._queues[key][0])):
+        if not (pending_count and all(map(is_paced, islice(self._queues[key], 1)))):
             return -math.inf
         if pending_count >= MAX_PENDING_BULK_COUNT:
             return math.inf
@@ -314,3 +368,7 @@ class WorkerLink:
             self.on_task_error()
         request.resolve_result(call.result() if error is None else None)
         self._advance_queues()
+
+
+def _get_attempt_number(request: Request) -> int:
+    return request.message.attempt.number if isinstance(request.message, FetchUpload) else -1

@@ -1,0 +1,200 @@
+"""Fetches the bytes of a claimed upload from its claimant, and from the auditors that share them.
+
+An auditor with the claimed digest has computed the same bytes. While its uplink is idle, it takes
+over parts from the end of the claimant's queue. See journal/shared-uploads.md.
+"""
+
+import asyncio
+import mmap
+
+from stagewise.detection.worker_states import Origin
+from stagewise.numerics.buffers import REUSE_MIN_BYTES, allocate_bytes
+from stagewise.protocol.worker import FetchUpload, WeightGradient, compute_digest
+from stagewise.verifier.scheduling.link import Queue, WorkerLink
+from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import UploadClaim
+
+_Reply = asyncio.Future[WeightGradient | None]
+
+
+class UploadTransfer:
+    """One try to complete `claim.payload`. For the links of auditors, it is a `SpareTransfer`."""
+
+    def __init__(self, tasks: StageTasks, source: WorkerLink, claim: UploadClaim) -> None:
+        """`source` is the claimant, or an auditor that has sent the same digest."""
+        self._tasks = tasks
+        self._source = source
+        self._claim = claim
+        self._size = tasks.codecs.get_gradient_codec(claim.upload_format.codec).payload_size
+        self._payload = memoryview(b"")
+        self._requests: dict[_Reply, tuple[WorkerLink, range]] = {}
+        self._unassigned: list[range] = []
+        self._received: list[tuple[int, range]] = []
+        """The sender's worker ID of each part."""
+        self._auditors: list[WorkerLink] = []
+        self._has_changed = asyncio.Event()
+        self._is_running = False
+        self.expects_auditors = False
+        """While it is set, the transfer outlasts a failure of `source`."""
+        self.has_source_failed = False
+
+    def add_auditor(self, link: WorkerLink) -> None:
+        self._auditors.append(link)
+        if self._is_running:
+            link.add_spare_transfer(self)
+
+    def stop_expecting_auditors(self) -> None:
+        self.expects_auditors = False
+        self._has_changed.set()
+
+    async def fetch_payload(self) -> bool:
+        """Return whether all bytes have arrived, and have the claimed digest."""
+        claim, host = self._claim, self._tasks.host
+        start = len(claim.payload) if self._source.worker_id == claim.worker_id else 0
+        self._payload = (array := allocate_bytes(self._size)).data
+        if self._size >= REUSE_MIN_BYTES:  # Page faults would otherwise stall the event loop.
+            await host.run_blocking(array[:: mmap.PAGESIZE].fill, 0)
+        self._payload[:start] = claim.payload[:start]
+        self._received.append((self._source.worker_id, range(start)))
+        self._request_from_source(range(start, self._size))
+        try:
+            self._is_running = True
+            for link in self._auditors:
+                link.add_spare_transfer(self)
+            while self._requests or (self._unassigned and self.expects_auditors):
+                self._has_changed.clear()
+                await self._has_changed.wait()
+        finally:
+            self._is_running = False
+            while self._requests:
+                self._requests.popitem()[0].cancel()
+        if self._unassigned:
+            return False
+        if await host.run_blocking(compute_digest, self._payload) != claim.digest:
+            if all(worker_id == self._source.worker_id for worker_id, _ in self._received):
+                self._add_strike(self._source.worker_id)
+                self.has_source_failed = True
+            return False
+        claim.payload, self._payload, self._received = self._payload, memoryview(b""), []
+        if 0 < start < self._size and not self.has_source_failed:
+            release = self._create_request(self._source, range(self._size, self._size))
+            self._source.send_request(release, WeightGradient, RequestCost(RequestKind.TRANSFER))
+        return True
+
+    async def blame_wrong_parts(self) -> None:
+        """Call it after a failure, once another transfer has completed `claim.payload`."""
+        for worker_id in sorted(await self._tasks.host.run_blocking(self._find_wrong_senders)):
+            self._add_strike(worker_id)
+        self._payload, self._received = memoryview(b""), []
+
+    def get_priority(self) -> tuple[int, float]:
+        """The oldest attempt comes first, and then the transfer that would end last."""
+        return self._tasks.attempt.number, -self._predict_remaining_seconds()
+
+    def request_spare_part(self, link: WorkerLink) -> bool:
+        """Request one part from the auditor, or return False if it would not arrive sooner."""
+        timing = link.timing
+        size = timing.compute_slice_size(timing.uplink)
+        seconds = timing.latency_seconds + size / (timing.planned_speed or timing.speed).uplink
+        if not self._is_running or link not in self._auditors or link.is_overdue:
+            return False
+        if seconds >= self._predict_remaining_seconds() or not (part := self._take_part(size)):
+            return False
+        return not self._request_part(link, part).done()
+
+    def _find_wrong_senders(self) -> set[int]:
+        received, expected = self._payload, self._claim.payload
+        return {
+            worker_id
+            for worker_id, part in self._received
+            if bytes(received[part.start : part.stop]) != bytes(expected[part.start : part.stop])
+        }
+
+    def _predict_remaining_seconds(self) -> float:
+        """Return the time of the parts that are not requested yet, on the uplink of `source`."""
+        size = self._size if self._unassigned else self._source.count_queued_bytes(self._requests)
+        return size / self._source.timing.uplink
+
+    def _take_part(self, max_size: int) -> range:
+        unassigned = self._unassigned
+        while sum(map(len, unassigned)) < max_size and (
+            reply := self._source.withdraw_last_part(self._requests)
+        ):
+            _, part = self._requests.pop(reply)
+            if unassigned and unassigned[-1].start == part.stop:
+                part = range(part.start, unassigned.pop().stop)
+            unassigned.append(part)
+        if not unassigned:
+            return range(0)
+        part = unassigned.pop()
+        if rest := part[:-max_size]:
+            unassigned.append(rest)
+        self._return_unassigned_parts()
+        return part[-max_size:]
+
+    def _return_unassigned_parts(self) -> None:
+        while self._unassigned and not self.has_source_failed:
+            self._request_from_source(self._unassigned.pop())
+
+    def _request_from_source(self, part: range) -> None:
+        timing = self._source.timing
+        stride = timing.compute_slice_size(timing.uplink)
+        for offset in range(0, len(part), stride):
+            self._request_part(self._source, part[offset : offset + stride])
+
+    def _create_request(self, link: WorkerLink, part: range) -> FetchUpload:
+        seed, is_audited = self._claim.upload_format.seed, link.worker_id != self._claim.worker_id
+        return FetchUpload(self._tasks.attempt, seed, part.start, len(part), is_audited)
+
+    def _request_part(self, link: WorkerLink, part: range) -> _Reply:
+        request = self._create_request(link, part)
+        cost = RequestCost(RequestKind.TRANSFER, reply_size=len(part))
+        reply = self._tasks.send_task(link, request, WeightGradient, cost, Queue.UPLOADS)
+        self._requests[reply] = link, part
+        reply.add_done_callback(self._receive_part)
+        return reply
+
+    def _receive_part(self, future: _Reply) -> None:
+        """Each part is checked and released on arrival, so that parts cannot accumulate."""
+        if future not in self._requests:
+            return
+        (link, part), reply = self._requests.pop(future), future.result()
+        origin, is_auditor = (
+            self._get_origin(link.worker_id),
+            link.worker_id != self._claim.worker_id,
+        )
+        if reply is not None and is_auditor and not reply.payload:  # It has released the upload.
+            if link is self._source and part.start:
+                self._tasks.pool.add_failure(link.worker_id)
+            reply = None
+        if reply and self._tasks.check_sizes(link, origin, [reply.payload], [len(part)]):
+            self._payload[part.start : part.stop] = reply.payload
+            self._received.append((link.worker_id, part))
+        else:
+            self._remove_sender(link, part)
+        if not self._requests:
+            self._has_changed.set()
+
+    def _remove_sender(self, link: WorkerLink, failed_part: range) -> None:
+        """Its other parts go to `source`, or else to the auditors."""
+        self._unassigned.append(failed_part)
+        for reply, (sender, part) in list(self._requests.items()):
+            if sender is link:
+                del self._requests[reply]
+                reply.cancel()
+                self._unassigned.append(part)
+        self._auditors = [item for item in self._auditors if item is not link]
+        self.has_source_failed |= link is self._source
+        self._return_unassigned_parts()
+        for auditor in self._auditors:
+            auditor.add_spare_transfer(self)
+
+    def _get_origin(self, worker_id: int) -> Origin:
+        claim = self._claim
+        return claim.origin if worker_id == claim.worker_id else claim.reviews[worker_id].origin
+
+    def _add_strike(self, worker_id: int) -> None:
+        detail = "its upload did not have the digest that it had sent"
+        origin = self._get_origin(worker_id)
+        self._tasks.pool.strikes.add_strike(worker_id, origin, "malformed", detail)
