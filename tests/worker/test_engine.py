@@ -138,6 +138,7 @@ def test_upload_in_parts_equals_the_whole_upload_and_is_released():
     assert (len(first.payload), len(empty.payload)) == (1000, 0)
     assert b"".join((first.payload, rest.payload)) == whole.payload
     assert whole.digest == first.digest == empty.digest == compute_digest(whole.payload)
+    engine.execute_batch([FetchUpload(ATTEMPT, 1, offset=len(whole.payload), size=0)])
     with pytest.raises(KeyError):
         engine.execute_batch([fetch])
 
