@@ -304,6 +304,8 @@ class Leader:
 
     async def _assign_stages(self, placements: tuple[Placement, ...]) -> None:
         logger.info("assigning stages to %s", [placement.owner for placement in placements])
+        if self._find_failover_placements():
+            self._window.end_recovery()
         await self._ledger.append(Assignment(placements))
         self._required_ledger_length = self._ledger.state.length
 

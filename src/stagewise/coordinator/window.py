@@ -44,6 +44,10 @@ class AttemptWindow:
         has_failed_attempt = any(attempt.refusal is not None for attempt in self._attempts)
         return has_failed_attempt or len(self) > self._commits_since_refusal
 
+    def end_recovery(self) -> None:
+        """The cause of the refusals is gone, so the window may fill without waiting for commits."""
+        self._commits_since_refusal = math.inf
+
     def plan_attempt(
         self, state: LedgerState, config: RunConfig, typical_uplink: float | None
     ) -> AttemptPlan:

@@ -1,0 +1,70 @@
+"""Kill a verifier and then the leader of a loaded `home` cluster, and count the lost step times.
+
+    python -m benchmarks.goodput.failover --set local.workers_per_stage=30
+
+The cluster has a standby of each. Prints one JSON line, in seconds of the 7B run.
+"""
+
+import argparse
+import json
+import tempfile
+import time
+from pathlib import Path
+
+from stagewise.deployment.run_file import load_config
+from stagewise.launcher.cluster import LocalCluster
+from stagewise.protocol.records import Commit, Refusal
+from stagewise.storage.files import read_records
+
+TIMEOUT_SECONDS = 3600
+
+
+def kill_nodes(cluster: LocalCluster, warmup_step_count: int, step_count: int) -> dict[str, float]:
+    """Return the Unix time of each kill. `step_count` steps precede and follow it."""
+    status = cluster.wait_for_steps(warmup_step_count + step_count, TIMEOUT_SECONDS)
+    times = {}
+    for role in ("verifier", "leader"):
+        times[role] = time.time()
+        cluster.stop_node(status.leader if role == "leader" else status.stages[1].owner)
+        status = cluster.wait_for_steps(status.committed_step_count + step_count, TIMEOUT_SECONDS)
+    return times
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--set", action="append", default=[], help="overrides a setting of `home`")
+    parser.add_argument("--warmup-steps", type=int, default=4)
+    parser.add_argument("--steps", type=int, default=8, help="before and after each kill")
+    options = parser.parse_args()
+    overrides = ["training.overlap_ramp_steps=0", "local.coordinator_count=2", *options.set]
+    stage_count = load_config(preset="home", overrides=overrides).model.stage_count
+    overrides.append(f"local.verifier_count={stage_count + 1}")
+    config = load_config(preset="home", overrides=overrides)
+    with tempfile.TemporaryDirectory() as directory:
+        with LocalCluster(Path(directory, "run"), config) as cluster:
+            kill_times = kill_nodes(cluster, options.warmup_steps, options.steps)
+        records = list(read_records(cluster.run_directory.get_node_directory("verifier-0"), 0))
+    times = [item.unix_time for item in records if isinstance(item, Commit)]
+    start_time, *earlier = [t for t in times if t < kill_times["verifier"]][-options.steps - 1 :]
+    step_seconds, time_scale = (
+        (earlier[-1] - start_time) / len(earlier),
+        1 / config.local.delay_scale,
+    )
+    result: dict[str, object] = {"step_seconds": round(time_scale * step_seconds, 2)}
+    for role, kill_time in kill_times.items():
+        previous_time = max(t for t in times if t < kill_time)
+        later = [t for t in times if t > kill_time][: options.steps]
+        result[f"{role}_lost_steps"] = round(
+            (later[-1] - previous_time) / step_seconds - len(later), 1
+        )
+        result[f"{role}_commit_seconds"] = [round(time_scale * (t - kill_time)) for t in later]
+        result[f"{role}_refusal_seconds"] = [
+            round(time_scale * (item.unix_time - kill_time))
+            for item in records
+            if isinstance(item, Refusal) and kill_time < item.unix_time < later[-1]
+        ]
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()
