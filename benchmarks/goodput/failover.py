@@ -13,7 +13,7 @@ from pathlib import Path
 
 from stagewise.deployment.run_file import load_config
 from stagewise.launcher.cluster import LocalCluster
-from stagewise.protocol.records import Commit, Refusal
+from stagewise.protocol.records import AnyRecord, Commit
 from stagewise.storage.files import read_records
 
 TIMEOUT_SECONDS = 3600
@@ -30,6 +30,23 @@ def kill_nodes(cluster: LocalCluster, warmup_step_count: int, step_count: int) -
     return times
 
 
+def summarize_failovers(
+    records: list[AnyRecord], kill_times: dict[str, float], step_count: int, time_scale: float
+) -> dict[str, object]:
+    """The lost step times include the failover timeout."""
+    times = [item.unix_time for item in records if isinstance(item, Commit)]
+    earlier = [item for item in times if item < kill_times["verifier"]][-step_count - 1 :]
+    step_seconds = (earlier[-1] - earlier[0]) / (len(earlier) - 1)
+    result: dict[str, object] = {"step_seconds": round(time_scale * step_seconds, 2)}
+    for role, kill_time in kill_times.items():
+        previous_time = max(item for item in times if item < kill_time)
+        later = [item for item in times if item > kill_time][:step_count]
+        lost_count = (later[-1] - previous_time) / step_seconds - len(later)
+        result[f"{role}_lost_step_count"] = round(lost_count, 1)
+        result[f"{role}_commit_seconds"] = [round(time_scale * (t - kill_time)) for t in later]
+    return result
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--set", action="append", default=[], help="overrides a setting of `home`")
@@ -44,26 +61,8 @@ def main() -> None:
         with LocalCluster(Path(directory, "run"), config) as cluster:
             kill_times = kill_nodes(cluster, options.warmup_steps, options.steps)
         records = list(read_records(cluster.run_directory.get_node_directory("verifier-0"), 0))
-    times = [item.unix_time for item in records if isinstance(item, Commit)]
-    start_time, *earlier = [t for t in times if t < kill_times["verifier"]][-options.steps - 1 :]
-    step_seconds, time_scale = (
-        (earlier[-1] - start_time) / len(earlier),
-        1 / config.local.delay_scale,
-    )
-    result: dict[str, object] = {"step_seconds": round(time_scale * step_seconds, 2)}
-    for role, kill_time in kill_times.items():
-        previous_time = max(t for t in times if t < kill_time)
-        later = [t for t in times if t > kill_time][: options.steps]
-        result[f"{role}_lost_steps"] = round(
-            (later[-1] - previous_time) / step_seconds - len(later), 1
-        )
-        result[f"{role}_commit_seconds"] = [round(time_scale * (t - kill_time)) for t in later]
-        result[f"{role}_refusal_seconds"] = [
-            round(time_scale * (item.unix_time - kill_time))
-            for item in records
-            if isinstance(item, Refusal) and kill_time < item.unix_time < later[-1]
-        ]
-    print(json.dumps(result))
+    time_scale = 1 / config.local.delay_scale
+    print(json.dumps(summarize_failovers(records, kill_times, options.steps, time_scale)))
 
 
 if __name__ == "__main__":
