@@ -186,6 +186,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [Stalls, disk space, settings, transfers and takeovers at real size](large-state-beside-steps.md)
 - [Completing a lost worker's share](lost-workers.md)
 - [One dead name stalled the whole run](name-resolution.md)
+- [Auditors send parts of the uploads](shared-uploads.md)
 - [Paced requests, the draw, and equal uplink time](paced-requests.md)
 - [A 7B verifier with hash audits: the benchmark, and where a step goes](real-size-with-hash-audits.md)
 - [Real-size traffic under TCP with packet loss](real-tcp.md)
