@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.protocol.records import AnyRecord, Commit
 from stagewise.storage.files import read_records
