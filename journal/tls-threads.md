@@ -46,3 +46,23 @@ The baseline is the earlier entry's, with Muon; the two did not alternate. The t
 
 The rest is not profiled. The magnitudes of results were 0.5 s of it, and have since moved to a thread. Other suspects are the
 zeroing of frames, the copy of each hand-off in decoding, and the assembly of uploads.
+
+## The event loop, profiled
+
+The same benchmark with `int6` hand-offs, seven steps and no snapshot, on four cores for all seven processes. Each row is one run, and they did not alternate.
+
+| Version | Step, s | Event loop, s a step | GB a step | s/GB |
+|---|--:|--:|--:|--:|
+| Results are measured on a thread | 26.8 | 4.0 | 10.4 | 0.39 |
+| A TLS thread takes its own slices of a write, and is woken once for it | 18.1 | 3.8 | 8.7 | 0.44 |
+
+The target of 2.5 s is missed, and the second change has no measurable gain. It lowered the samples in `write`'s wake-up from 14% to 5%.
+The first row shared its cores with other jobs, so the steps are not comparable.
+
+`perf` on the loop's thread: the interpreter 46%, the kernel 29%, libc 16%. Two thirds of the kernel's part is `futex`, since each
+wake-up of a thread releases the interpreter lock, and about 30 threads then compete for it. No Python function has over 5%:
+copies in `decode_message`, in `fetch_upload` and the zeroing of frames have 3 to 5% each. The time also grows with the step's length.
+So the loop used a fifth of a core here, but would need about three quarters of one at a step of 5 s.
+
+Untried: a thread that parses frame headers itself, which would save two wake-ups for each frame. With relays, the verifier's process
+moves a third of the bytes, but the replayed workers cannot open channels, so that is not measured.

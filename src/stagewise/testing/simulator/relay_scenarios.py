@@ -13,11 +13,14 @@ from stagewise.testing.simulator.machine import Machine
 from stagewise.testing.simulator.scenario import Scenario
 from stagewise.testing.simulator.simulation import Simulation
 from stagewise.testing.simulator.world import ViolationError
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.replica_feed import ReplicaFeed
 
 RELAY_FAULT_COUNT = 3
 RELAY_LABELS = (
     *("BeginAttempt", "StorePayload", "LoadInspector", "CallWorker", "BeginRequest", "Audit"),
     *("Tensors", "WorkerReply", "FetchPayload", "PayloadContent", "Observe", "Prepare"),
+    *("SendDelta", "FetchDelta", "WeightsDelta"),
 )
 
 
@@ -33,25 +36,34 @@ class RelaySimulation(Simulation):
 
 
 class RelayLossSimulation(RelaySimulation):
-    """A relay's fault may refuse only the open attempts, and no worker may be blamed for it."""
+    """A relay's fault may refuse the open attempts, and cost no worker a failure or a download."""
 
     def draw_scenario(self) -> Scenario:
         return dataclasses.replace(super().draw_scenario(), attacks={})
 
     async def run_episodes(self) -> None:
-        apply_event = StageDetector.apply_event
+        apply_event, send_replica = StageDetector.apply_event, ReplicaFeed._send_replica
 
         def check_event(detector: StageDetector, worker_id: int, event: Event) -> bool:
             if event is not Outcome.PASS:
                 self.world.loop.fail(ViolationError("P9", f"worker {worker_id} gets {event}"))
             return apply_event(detector, worker_id, event)
 
+        async def check_download(feed: ReplicaFeed, link: WorkerLink, queue_time: float) -> bool:
+            if link.last_admitted_attempt >= 0:
+                detail = f"worker {link.worker_id} downloads the weights again"
+                self.world.loop.fail(ViolationError("progress", detail))
+            return await send_replica(feed, link, queue_time)
+
         for machine in self.cluster.machines:  # Otherwise outliers of delays make workers late.
             machine.compute_seconds /= 10
             self.cluster.network.latency_seconds[machine.name] /= 10
         self.start_machines()
         await self.require_commits(1)
-        with mock.patch.object(StageDetector, "apply_event", check_event):
+        with (
+            mock.patch.object(StageDetector, "apply_event", check_event),
+            mock.patch.object(ReplicaFeed, "_send_replica", check_download),
+        ):
             for _ in range(RELAY_FAULT_COUNT):
                 await self._fail_one_relay()
 
