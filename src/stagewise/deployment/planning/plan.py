@@ -8,14 +8,13 @@ import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.planning.roofline import Scenario, Traffic, compute_roofline
+from stagewise.deployment.planning.roofline import Scenario, compute_roofline
 from stagewise.detection.auditor_count import describe_collusion_risk
 from stagewise.training.schedule import compute_depth
 
 LINK_DRAW_COUNT = 5
 SECONDS_PER_DAY = 86_400
 DAYS_PER_MONTH = 30
-TOKEN_BYTES = 4
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -62,7 +61,7 @@ def create_plan(config: RunConfig, scenario: Scenario) -> Plan:
     limits = roofline.busy_seconds | {"latency": roofline.latency_seconds / depth}
     limits["uplinks"] = max(limits["uplinks"], limits.pop("upload_budget"))
     step_token_count = training.microbatch_count * config.model.sequence_length
-    traffic = {"coordinator": Traffic(2 * TOKEN_BYTES * step_token_count, 0), **roofline.traffic}
+    traffic = roofline.traffic
     factor = DAYS_PER_MONTH * SECONDS_PER_DAY / step_seconds / 1e12
     return Plan(
         worker_count=worker_count * stage_count,

@@ -1,19 +1,19 @@
 """Estimates the memory, disk and traffic of each role from the sizes of what it holds and sends.
 
-Each figure is the largest of its role.
+Each figure is the largest of its role, except that the traffic is that of a mean worker.
 """
 
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from stagewise.config import RunConfig
-from stagewise.detection.auditor_count import compute_auditor_count
-from stagewise.detection.quorum import compute_quorum
+from stagewise.deployment.planning.roofline import Scenario, compute_roofline
 from stagewise.model.layout import create_layout
 from stagewise.storage.footprint import (
     PROCESS_BYTES,
     estimate_footprint,
-    estimate_stage_sizes,
     list_default_holders,
 )
 from stagewise.transport.peers import get_verifier_addresses
@@ -28,8 +28,8 @@ class Requirements(NamedTuple):
 
     memory_bytes: float
     disk_bytes: float
-    sent_bytes: float
-    received_bytes: float
+    sent_bytes: float = 0
+    received_bytes: float = 0
 
 
 def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str, Requirements]:
@@ -41,7 +41,7 @@ def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str
         strict=True,
     )
     commit = COMMIT_BYTES_PER_STAGE + COMMIT_BYTES_PER_WORKER * workers_per_stage
-    base = Requirements(PROCESS_BYTES, training.step_count * model.stage_count * commit, 0, 0)
+    base = Requirements(PROCESS_BYTES, training.step_count * model.stage_count * commit)
     verifiers = [
         _combine_requirements(sum, [base, *stages[index::verifier_count]])
         for index in range(verifier_count)
@@ -52,12 +52,20 @@ def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str
             disk_sizes[index] += stage.disk_bytes
     layouts = (create_layout(model, index) for index in range(model.stage_count))
     gpu_bytes = max(estimate_device_bytes(layout) for layout in layouts)
-    token_bytes = 2 * 4 * training.microbatch_count * model.sequence_length
-    return {
-        "coordinator": base._replace(sent_bytes=token_bytes),
+    needs = {
+        "coordinator": base,
         "verifier": _combine_requirements(max, verifiers)._replace(disk_bytes=max(disk_sizes)),
         "worker": _combine_requirements(max, workers),
-        "worker's GPU": Requirements(gpu_bytes, 0, 0, 0),
+        "worker's GPU": Requirements(gpu_bytes, 0),
+    }
+    local = replace(config.local, workers_per_stage=workers_per_stage)
+    scenario = Scenario(verifier_count, len(config.cluster.relays) // model.stage_count)
+    roofline = compute_roofline(replace(config, local=local), scenario, training.seed)
+    return {
+        role: item._replace(**roofline.traffic[role]._asdict())
+        if role in roofline.traffic
+        else item
+        for role, item in needs.items()
     }
 
 
@@ -71,27 +79,9 @@ def _estimate_stage(
     config: RunConfig, stage_index: int, worker_count: int
 ) -> tuple[Requirements, Requirements]:
     """Return what one stage adds to its verifier, and what each of its workers needs."""
-    sizes, storage = estimate_stage_sizes(config, stage_index), config.storage
     # A backup or an export leases one more step.
-    footprint = estimate_footprint(config, stage_index, worker_count, storage.checkpoint_count + 1)
-    replication = sizes.update + sizes.snapshot / storage.snapshot_interval_steps
+    checkpoint_count = config.storage.checkpoint_count + 1
+    footprint = estimate_footprint(config, stage_index, worker_count, checkpoint_count)
     layout = create_layout(config.model, stage_index)
-    hand_offs = sizes.hand_offs * (1 - (layout.is_first + layout.is_last) / 2)
-    quorum = compute_quorum(worker_count, worker_count, config.verification)
-    auditor_count = compute_auditor_count(config.verification, quorum.size, worker_count - 1)
-    audits = config.verification.audit_fraction * auditor_count * hand_offs
-    verifier = Requirements(
-        memory_bytes=footprint.memory_bytes,
-        disk_bytes=footprint.disk_bytes,
-        sent_bytes=2 * hand_offs + audits + worker_count * sizes.delta + replication,
-        received_bytes=2 * hand_offs + worker_count * sizes.upload + replication,
-    )
-    share = hand_offs / worker_count
-    parameter_count = layout.parameter_count
     worker_memory = PROCESS_BYTES + estimate_host_bytes(layout, has_device_memory=True)
-    return verifier, Requirements(
-        worker_memory,
-        4 * parameter_count,
-        share + sizes.upload,
-        share + audits / worker_count + sizes.delta,
-    )
+    return Requirements(*footprint), Requirements(worker_memory, 4 * layout.parameter_count)

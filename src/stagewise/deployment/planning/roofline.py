@@ -27,6 +27,7 @@ from stagewise.verifier.scheduling.budget import BUDGET_CODEC, MAX_UPLINK_RATIO
 from stagewise.worker.costs import count_pass_flops
 
 SMALLEST_CODEC = "int0.5"
+TOKEN_BYTES = 4
 SMOOTHING_EXPONENT = 2.5
 """Fitted in journal/paced-requests.md."""
 RESULT_SIZE_RATIOS = {"int6": 0.6, "int8": 0.73}
@@ -188,6 +189,8 @@ def compute_roofline(config: RunConfig, scenario: Scenario, seed: int) -> Roofli
     prepare_seconds = ratio * optimizer_seconds * math.ceil(len(stages) / verifier_count)
     path_seconds = sum(stage.compute_path_seconds() for stage in stages)
     latency = path_seconds + max(busy.values()) + prepare_seconds
+    token_count = config.training.microbatch_count * config.model.sequence_length
+    traffic = {"coordinator": Traffic(2 * TOKEN_BYTES * token_count, 0), **traffic}
     return Roofline(busy | {"optimizer": prepare_seconds}, latency, traffic)
 
 
