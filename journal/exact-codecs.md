@@ -47,6 +47,7 @@ The product applies the second pass's signs after the angles, and gives the angl
 
 The known hashes hold for the kernels and the definitions, with and without flushing: compiled for AVX-512, AVX2 and baseline x86-64 with PyTorch 2.13,
 and on AArch64 under QEMU with 2.10. No GPU had run them when this was written.
+The trellis codes and the rotated `int6` later gave their known hashes on a Neoverse N1 under QEMU too.
 
 ## Speed
 
