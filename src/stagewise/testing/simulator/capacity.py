@@ -18,7 +18,8 @@ def compute_required_memory(
 
 def check_memory(cluster: Cluster, name: str, report: VerifierReport, config: RunConfig) -> None:
     """`config` has the ledger's settings, which the verifier may not have received yet."""
-    machine = next(item for item in cluster.verifiers if item.name == name)
+    machines = (*cluster.verifiers, *cluster.removed_machines)
+    machine = next(item for item in machines if item.name == name)
     sizes = (compute_required_memory(item, report.stages, 0) for item in (cluster.config, config))
     if all(size > machine.memory_bytes for size in sizes):
         raise ViolationError("capacity", f"{name} runs out of memory with {list(report.stages)}")
