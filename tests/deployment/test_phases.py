@@ -4,11 +4,13 @@ import json
 
 import pytest
 
-from stagewise.deployment.phases import succession
+from stagewise.deployment.phases import inheritance, succession
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.detection.worker_record import WorkerRecord
 from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
+from tests.deployment.test_inheritance import add_strike
 
 CHANGES = ("model.sequence_length=48", "model.rotary_base=50000.0", "model.vocabulary_size=288")
 WORKER_NAMES = ("first", "second", "third")
@@ -61,7 +63,10 @@ def test_running_workers_follow_through_two_phases_and_an_evicted_one_stays_out(
         with monkeypatch.context() as patch:
             patch.setattr(succession, "create_inheritance", fail_like_a_kill)
             invoke_command("init", second, *options, expected_status=9)
-        assert "2 workers and 1 evictions" in invoke_command("init", second, *options)
+        with monkeypatch.context() as patch:
+            struck = {get_workers(status)["second"]["worker_id"]: add_strike(WorkerRecord(), 1)}
+            patch.setattr(inheritance, "_collect_strikes", lambda *_: struck)
+            assert "2 workers and 1 evictions" in invoke_command("init", second, *options)
         before = get_workers(status := machines.get_status())
         assert status["state"] == "finished"
         for command in (("evict", before["first"]["worker_id"], first), ("resume", first)):
@@ -75,7 +80,7 @@ def test_running_workers_follow_through_two_phases_and_an_evicted_one_stays_out(
             status["settings"]["model.vocabulary_size"] == 288
             and status["stages"][0]["audit_count"]
         )
-        assert after["third"]["state"] == "evicted"
+        assert (after["third"]["state"], after["second"]["strike_count"]) == ("evicted", 1)
         for name in WORKER_NAMES:
             assert after[name]["worker_id"] == before[name]["worker_id"]
             assert after[name]["committed_step_count"] >= before[name]["committed_step_count"]
@@ -92,11 +97,12 @@ def test_running_workers_follow_through_two_phases_and_an_evicted_one_stays_out(
         # The third phase has other addresses, which only the verifiers of the second know.
         coordinator, *verifiers = reserve_addresses([], 3, machines)
         addresses = f"--coordinator={coordinator}", f"--verifier={','.join(verifiers)}"
-        invoke_command("init", third, "--from-run", second, "--keep-workers", *addresses)
+        invoke_command("init", third, "--from-run", second, "--workers-from", second, *addresses)
         machines.kill_nodes("coordinator-0", "verifier-0")
         start_phase(machines, third)
         workers = get_workers(machines.wait_for_more_steps(3))
         assert workers["third"]["state"] == "evicted" and len(workers) == 4
+        assert (workers["first"]["strike_count"], workers["second"]["strike_count"]) == (0, 1)
         assert all(machines.processes[name].poll() is None for name in ("first", "second"))
         machines.pause_run()
         invoke_command("audit", tmp_path / "verifier-0")

@@ -54,8 +54,7 @@ def test_removed_verifiers_no_longer_count_toward_the_quorum(tmp_path):
         machines.copy_bundles()
         invoke_command("restore", tmp_path / "backup", tmp_path / "verifier-3")
         machines.start_nodes()
-        machines.wait_for_status(lambda status: status["state"] == "paused")
-        invoke_command("resume", operator)
+        invoke_command("resume", operator)  # It waits for the nodes, which are still starting.
         assert list_holders(machines.wait_for_more_steps(2)) == {"verifier-2", "verifier-3"}
     invoke_command("restore", tmp_path / "later/backup", tmp_path / "trial")
     invoke_command("audit", tmp_path / "trial")

@@ -18,7 +18,8 @@ from stagewise.protocol.status import SetPaused
 def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
     """Resume a run that `stagewise pause` or `stagewise restore` paused.
 
-    A restored run first gets the evictions and revocations that DIR knows.
+    A restored run first gets the evictions and revocations that DIR knows. Waits up to a minute
+    for a leader.
     """
     wait_for_leader(run_directory, allows_outdated)
     eviction_count, revocation_count = repeat_exclusions(run_directory)

@@ -8,7 +8,8 @@ from stagewise.deployment.run_directory import RunDirectory
 
 NEXT_STEPS = """\
 Wrote new credentials to {path} and its bundles. Unused invitations are no longer valid.
-The old credentials work until the nodes have the new ones. Next:
+The run continues on the old credentials, but commands here reach only nodes with the new ones.
+Next:
 - Replace credentials/ on each trusted node with that of its bundle, and restart the node.
 - Run `stagewise status {path}`, which names the nodes that remain. Workers rejoin by themselves.
 - Make a new backup, and replace your copies of {path}/credentials."""

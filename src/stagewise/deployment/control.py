@@ -133,7 +133,7 @@ def present_receipt(run_directory: RunDirectory, allows_outdated: bool) -> None:
 def wait_for_leader(run_directory: RunDirectory, allows_outdated: bool) -> None:
     """Wait for the election after a start, and until the leader has applied its run file.
 
-    If no coordinator runs or the election fails, the caller's next request reports the cause.
+    If no coordinator starts or the election fails, the caller's next request reports the cause.
     """
     deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
     while True:
@@ -142,7 +142,7 @@ def wait_for_leader(run_directory: RunDirectory, allows_outdated: bool) -> None:
         try:
             status = call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
         except NoLeaderError as error:
-            if error.is_stopped or is_late:
+            if is_late or (error.is_stopped and run_directory.is_local_run()):
                 return
         else:
             if status.has_pending_settings and is_late:
