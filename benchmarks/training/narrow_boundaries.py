@@ -42,7 +42,8 @@ class Run:
     """The tokens of one forward and backward pass. It changes only the speed."""
     step_count: int = 400
     learning_rate: float = 1e-2
-    embedding_rate_factor: float = 3.0
+    embedding_rate_factor: float = 10.0
+    anchor_rate_factor: float = 3.0
     projection_rate_factor: float = 0.1
     seed: int = 0
 
@@ -91,6 +92,7 @@ class Optimizer:
             for part, rate_factor in (
                 ("output", OUTPUT_RATE_FRACTION),
                 ("embedding", run.embedding_rate_factor),
+                ("anchor", run.anchor_rate_factor),
                 ("orthonormal", run.projection_rate_factor),
             ):
                 rate = rate * rate_factor if part in name else rate

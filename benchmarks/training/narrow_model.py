@@ -73,7 +73,7 @@ def create_parameters(shape: Shape) -> Parameters:
         parameters["stage.second_decoder_matrix"] = draw_orthonormal(size, inner_size)
     if shape.design in ("mapl", "slice"):
         filled_size = size if shape.design == "mapl" else size - narrow_size
-        parameters["stage.anchor_embedding"] = draw_normal(
+        parameters["stage.anchor_table"] = draw_normal(
             stage_count, VOCABULARY_SIZE, shape.anchor_size
         )
         basis_name = "frozen_basis" if shape.design == "mapl" else "basis_matrix"
@@ -178,7 +178,7 @@ class Model:
         if self.shape.design == "resbm":
             return self._pad(hand_off), apply_coder(stage, "decoder", hand_off).float(), last_anchor
         basis = stage.get("frozen_basis", stage.get("basis_matrix"))
-        anchor = functional.linear(functional.embedding(tokens, stage["anchor_embedding"]), basis)
+        anchor = functional.linear(functional.embedding(tokens, stage["anchor_table"]), basis)
         if self.shape.design == "slice":
             hidden = torch.cat((hand_off, anchor.float()), -1)
         else:
