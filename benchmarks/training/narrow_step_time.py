@@ -12,7 +12,7 @@ import runpy
 import sys
 from pathlib import Path
 
-from stagewise.deployment.run_file import load_config
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.protocol import worker as messages
 
 GOODPUT_DIRECTORY = Path(__file__).parents[1] / "goodput"
