@@ -115,6 +115,8 @@ def train_model(run: Run, tokens: Tensor, compiles: bool) -> float:
     order = torch.from_numpy(np.random.default_rng(0).permutation(len(samples))).to(tokens.device)
     step_size = run.step_tokens // run.sequence_length
     pass_size = min(run.pass_tokens // run.sequence_length, step_size)
+    if held_out_count + run.step_count * step_size > len(samples):
+        raise ValueError(f"{len(tokens)} tokens are too few for step_count ({run.step_count})")
     batches = order[held_out_count:][: run.step_count * step_size].view(run.step_count, step_size)
     for step, indices in enumerate(batches, 1):
         for part in samples[indices].split(pass_size):

@@ -9,6 +9,8 @@ mapl      MAPL (arXiv 2606.05484): a learned orthonormal projection for each bou
           low-rank embedding of the token that each stage adds to its input and subtracts again.
 slice     The first channels cross the boundary. Each stage fills the others from its own low-rank
           embedding of the token.
+
+The published designs are simplified: see journal/narrow-boundaries.md.
 """
 
 import math
@@ -18,6 +20,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+DESIGNS = ("plain", "subspace", "resbm", "mapl", "slice")
 STANDARD_DEVIATION = 0.02
 HEAD_SIZE = 32
 VOCABULARY_SIZE = 4096
@@ -32,6 +35,10 @@ class Shape:
     anchor_size: int
     stage_count: int
     layers_per_stage: int
+
+    def __post_init__(self) -> None:
+        if self.design not in DESIGNS:
+            raise ValueError(f"design ({self.design}) must be one of {DESIGNS}")
 
 
 def create_parameters(shape: Shape) -> Parameters:
