@@ -42,12 +42,16 @@ class Deadlines:
         """Abandon late workers, and disconnect unresponsive ones, until cancelled."""
         while True:
             await asyncio.sleep(TIMER_SECONDS)
+            are_overheads_current = False
             for link in list(self._pool.links.values()):
                 if link.pending and not link.pending[0].is_held:
                     link.waited_seconds += TIMER_SECONDS
                     if link.predict_delay() > MIN_DELAY_SUM_SECONDS:
                         self._check_delay_sum(link)
                     if link.waited_seconds > MIN_GRACE_SECONDS:
+                        if not are_overheads_current:  # The update reads all workers.
+                            self._pool.update_typical_overheads()
+                            are_overheads_current = True
                         self._check_deadline(link)
 
     def drain_delays(self) -> None:
@@ -100,7 +104,6 @@ class Deadlines:
             pool.deactivate_link(link)
 
     def _check_deadline(self, link: WorkerLink) -> None:
-        self._pool.update_typical_overheads()
         deadline, waited_seconds = self.compute_deadline(link), link.waited_seconds
         allowed_seconds = link.timing.compute_allowed_seconds(link.pending[0].cost)
         unresponsive_seconds = max(UNRESPONSIVE_RATIO * allowed_seconds, MIN_UNRESPONSIVE_SECONDS)
