@@ -57,6 +57,16 @@ Virtual time, with an optimizer of 3 s and 8 timed steps:
 | **And shared uploads** | 9.72 | 40.0 | 24.4 | 11.2 | 1.26 |
 | And half slices, and early uploads for all | 9.45 | 38.6 | 23.8 | 10.6 | 1.25 |
 
+## An auditor that delays its parts
+
+A worker's measured slowness extends its deadlines, and the choice of a part's sender ignored it. One auditor in ten could thus delay each of its parts without a failure.
+The choice now includes that slowness. Seconds for a step in virtual time, with ten workers a stage and one step in flight: 0.52 without an attacker, and 0.60 without shared uploads.
+
+| Delay of each part | Before | After |
+|--:|--:|--:|
+| 0.12 s | 0.70 | 0.57 |
+| 0.25 s | 0.86 | 0.58 |
+
 ## Wrong guesses
 
 - **Stripes were said to gain nothing.** In that earlier model, auditors ended too late to help. But slow uplinks have small shares, whose audits end first.

@@ -1,6 +1,7 @@
 """Auditors with idle uplinks send parts of the uploads. All times are virtual."""
 
 import collections
+import statistics
 
 import pytest
 
@@ -107,3 +108,25 @@ def raise_task_error(reply):
 def test_missing_part_is_sent_by_another_worker(monkeypatch, is_audited, create_reply):
     run = SharedRun(monkeypatch, create_single_fault(is_audited, create_reply))
     assert run.uploaded_count == ATTEMPT_COUNT * MICROBATCH_COUNT and not run.strike_counts
+
+
+def test_p9_auditor_that_delays_only_its_parts_takes_at_most_a_fifth_of_the_goodput():
+    """Each delay of one worker in ten is within the deadline that its earlier ones extended."""
+
+    def delay_parts(worker):
+        def delay_reply(request):
+            if isinstance(request, FetchUpload) and request.is_audited:
+                harness.cluster._network.delay_uplink(worker.record.name, 0.12)
+
+        worker.link.on_request = delay_reply
+
+    with create_harness(10, *OVERRIDES[:2], "training.max_steps_in_flight=1") as harness:
+        for stage_index in range(2):
+            for slot, worker in enumerate(harness.cluster.list_workers(stage_index)):
+                worker.link.profile = LinkProfile(1e6 * 0.9**slot, 8e6, 0.02)
+        harness.run_steps(4)
+        clean_intervals = measure_commit_intervals(harness, lambda count: count == 6)
+        for stage_index in range(2):
+            delay_parts(harness.cluster.list_workers(stage_index)[8])
+        intervals = measure_commit_intervals(harness, lambda count: count == 16)
+    assert statistics.mean(clean_intervals) >= 0.8 * statistics.mean(intervals[6:])
