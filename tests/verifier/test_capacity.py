@@ -9,7 +9,6 @@ from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.layout import create_layout
 from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.pool import WorkerPool
-from stagewise.verifier.scheduling.routing import limit_capacities
 
 CONFIG = load_config(preset="home", overrides=["compression.weights=int1"])
 CODECS = StageCodecs(create_layout(CONFIG.model, 1), CONFIG.compression)
@@ -85,8 +84,8 @@ def test_few_fibre_links_do_not_make_every_other_delta_late():
     links = dict(enumerate([*fibre, *dsl, create_link(1e5, 0.3)]))
     model = create_model(links)
     model.lead_times.append(0.3)
-    shares = limit_capacities(model.compute_capacities(links))
-    assert shares[14] < shares[0] * 0.75
+    capacities = model.compute_capacities(links)
+    assert capacities[14] < min(3 * capacities[3], 0.75 * capacities[0])
 
 
 @pytest.mark.parametrize("codec", ["int0.5", "int0.75", "int1", "int2"])

@@ -5,6 +5,7 @@ Each attempt evaluates its results with its own immutable `Inspector`, so severa
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
 from torch import Tensor
 
 from stagewise.config import RunConfig
@@ -79,8 +80,12 @@ class StageDetector:
 
     def import_record(self, worker_id: int, record: WorkerRecord) -> None:
         """Adopt a record of the ledger, unless the one here continues it."""
+        own = self.state.records.get(worker_id, record)
+        if len(own.strike_attempts) == len(record.strike_attempts) and record.evidence:
+            # The stage's previous verifier can have recorded another attempt's strike first.
+            own = replace(own, strike_attempts=record.strike_attempts, evidence=record.evidence)
         self.state.records[worker_id] = max(
-            self.state.records.get(worker_id, record),
+            own,
             record,
             key=lambda item: (
                 worker_states.is_eviction_decided(item),

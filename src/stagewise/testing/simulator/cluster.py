@@ -72,7 +72,7 @@ class Cluster:
         self.authorities = [authority]
         self.generations = Counter[str]()
         """The index into `authorities` of each trusted node and the operator at its next start."""
-        self._stored_entries: set[bytes] = set()
+        self._stored_entries: dict[bytes, int] = {}
         self._nodes: dict[str, Coordinator] = {}
         self.coordinators = [
             Machine(network, f"coordinator-{index}", True, self._run_coordinator)
@@ -141,13 +141,18 @@ class Cluster:
             """A stored confirmation is visible to `status`, even if the node never reports it."""
             if label == CONFIRMED_LENGTH_KEY:
                 length = decode_checked(image.metadata[label], int, label)
-                with contextlib.suppress(LogDamagedError):  # No reader gets past the damage.
-                    for index, data in enumerate(image.entries[:length]):
-                        if data not in self._stored_entries:
-                            self.on_record(index, parse_entries(index, [data])[0].decode_record())
-                            self._stored_entries.add(data)
+                for index, data in enumerate(image.entries[:length]):
+                    if data in self._stored_entries:
+                        continue
+                    try:
+                        record = parse_entries(index, [data])[0].decode_record()
+                    except LogDamagedError:
+                        if index not in self._stored_entries.values():
+                            return  # No reader gets the records after a gap.
+                    else:
+                        self._stored_entries[data] = index
+                        self.on_record(index, record)
 
-        self._install_credentials(host)
         host.local_log.on_write = report_stored_records
         name = host.process.name
         shared_log = FakeSharedLog(self.etcd, host.process) if self.etcd else None
