@@ -140,8 +140,10 @@ class Joiner:
         return True
 
     def _reset_timeout(self) -> None:
-        scaled_seconds = JOIN_TIMEOUT_RATIO * self._handshake_seconds
-        self._timeout_seconds = max(MIN_JOIN_TIMEOUT_SECONDS, scaled_seconds)
+        self._timeout_seconds = self._compute_initial_timeout()
+
+    def _compute_initial_timeout(self) -> float:
+        return max(MIN_JOIN_TIMEOUT_SECONDS, JOIN_TIMEOUT_RATIO * self._handshake_seconds)
 
     def _draw_verifier(self, excluded: str | None) -> str:
         names = self._addresses.list_names()
@@ -154,8 +156,14 @@ class Joiner:
         if self._lost_owner in (None, verifier):
             wait_seconds = 0.0
         try:
-            async with asyncio.timeout(self._timeout_seconds + wait_seconds):
-                return await self._send_join(verifier, wait_seconds)
+            async with asyncio.timeout(self._timeout_seconds + wait_seconds) as timeout:
+                connection, challenge = await self._dial_until_answered(verifier)
+                # After an outage, one verifier with a broken disk must not hold up the return.
+                if self._is_enrolled:
+                    seconds = JOIN_TIMEOUT_RATIO * self._compute_initial_timeout() + wait_seconds
+                    deadline = asyncio.get_running_loop().time() + seconds
+                    timeout.reschedule(min(deadline, timeout.when() or math.inf))
+                return await self._send_join(verifier, connection, challenge, wait_seconds)
         except TimeoutError:
             self._timeout_seconds = min(2 * self._timeout_seconds, MAX_JOIN_TIMEOUT_SECONDS)
             raise
@@ -201,8 +209,9 @@ class Joiner:
         self._handshake_seconds = loop.time() - start_time
         return connection, challenge
 
-    async def _send_join(self, verifier: str, wait_seconds: float) -> tuple[Connection, Admission]:
-        connection, challenge = await self._dial_until_answered(verifier)
+    async def _send_join(
+        self, verifier: str, connection: Connection, challenge: Challenge, wait_seconds: float
+    ) -> tuple[Connection, Admission]:
         try:
             signature = self._key.sign(create_join_statement(verifier, challenge.nonce))
             request = Join(
