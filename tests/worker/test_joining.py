@@ -20,6 +20,25 @@ def test_owner_with_a_new_address_replaces_the_connected_one(address, expected):
         (mock.Mock(), SimpleNamespace(owner="verifier-1", verifiers=verifiers | changes))
         for changes in ({}, {"verifier-1": address})
     ]
+    joiner._dial_until_answered = mock.AsyncMock(return_value=(mock.Mock(), mock.Mock()))
     joiner._send_join = mock.AsyncMock(side_effect=admissions)
     asyncio.run(joiner.join_owner("verifier-1"))
     assert asyncio.run(joiner.find_owner("verifier-1")) == expected
+
+
+def test_enrolled_worker_leaves_a_verifier_that_holds_its_join_after_an_outage(monkeypatch):
+    monkeypatch.setattr("stagewise.worker.joining.MIN_JOIN_TIMEOUT_SECONDS", 0.01)
+    verifiers = {"verifier-0": "other:1", "verifier-1": "owner:1"}
+    host, invitation = mock.Mock(random=random.Random(0)), mock.Mock(entry_points=verifiers)
+    joiner = Joiner(host, invitation, mock.Mock(), "worker", math.inf, verifiers)
+    joiner._reset_timeout, joiner._timeout_seconds = mock.Mock(), 3600.0
+
+    async def send_join(verifier, *_):
+        if verifier == "verifier-0":
+            await asyncio.Future()
+        return mock.Mock(), SimpleNamespace(owner=verifier, verifiers=verifiers)
+
+    joiner._dial_until_answered = mock.AsyncMock(return_value=(mock.Mock(), mock.Mock()))
+    joiner._send_join = send_join
+    _, admission = asyncio.run(asyncio.wait_for(joiner.join_owner("verifier-0"), 60))
+    assert admission.owner == "verifier-1"
