@@ -132,7 +132,7 @@ class _Stage:
         worker = Traffic(
             (self._result_bytes + uploads) / count, self._compute_download_bytes() / count
         )
-        state = Traffic(count * sizes.delta + stored, uploads + stored)
+        state = Traffic((relay_count or count) * sizes.delta + stored, uploads + stored)
         hand_offs = Traffic(
             (self._copy_count + 1) * self._operand_bytes, self._operand_bytes + self._result_bytes
         )
@@ -143,8 +143,8 @@ class _Stage:
         table //= 1 if table < MIN_LARGE_REPLICA_BYTES else 2
         table *= self.layout.is_first + self.layout.is_last
         relay = Traffic(
-            (hand_offs.sent_bytes + (relay_count - 1) * table) / relay_count,
-            hand_offs.received_bytes / relay_count + table,
+            (hand_offs.sent_bytes + count * sizes.delta + (relay_count - 1) * table) / relay_count,
+            hand_offs.received_bytes / relay_count + sizes.delta + table,
         )
         verifier = _add_traffic([state, Traffic(table, 0)])
         return {"verifier": verifier, "relay": relay, "worker": worker}
