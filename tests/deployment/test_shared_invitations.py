@@ -65,6 +65,7 @@ def test_second_operator_sees_and_revokes_invitations(tmp_path, caplog):
             assert expected in output
         arguments = "--label=bot", early[2].text, second_directory
         assert "either" in invoke_command("revoke", *arguments, expected_status=2)
+        assert "either" in invoke_command("revoke", second_directory, expected_status=2)
         assert list_states(first, "bot") == ["unused"] * 8
         result = second.revoke_invitations(early[0].text, listing[-1].invitation_id)
         assert result == ([listing[-1].invitation_id], {}, {early[0].invitation_id: 0})

@@ -130,7 +130,7 @@ def _print_plan(config: RunConfig, plan: Plan) -> None:
         "trusted nodes": f"{plan.verifier_count} verifiers and {plan.relay_count} relays, with "
         f"{local.verifier_mbit:,g} Mbit/s each",
         "step": f"{_format_number(plan.step_seconds)} s",
-        "duration": f"{_format_number(plan.days)} days for {config.training.step_count:,} steps",
+        "duration": f"{_format_duration(plan.days)} for {config.training.step_count:,} steps",
         "tokens": f"{plan.token_count:,}, at {plan.tokens_per_second:,.0f} a second",
         "limit": f"The {subject}. {advice}",
         "collusion": plan.collusion_risk,
@@ -147,6 +147,13 @@ def _print_plan(config: RunConfig, plan: Plan) -> None:
         received = plan.received_terabytes_per_month[role]
         traffic.add_row(f"each {role}", _format_number(sent), _format_number(received))
     create_console().print(limits, "", traffic)
+
+
+def _format_duration(days: float) -> str:
+    for unit, value in (("days", days), ("hours", 24 * days)):
+        if value >= 1:
+            return f"{_format_number(value)} {unit}"
+    return f"{_format_number(24 * 60 * days)} minutes"
 
 
 def _format_number(value: float) -> str:

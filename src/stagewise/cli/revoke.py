@@ -27,7 +27,9 @@ def command(
         # The only argument is DIR.
         EXISTING_DIRECTORY.convert(invitation_argument, None, context)
         run_directory = RunDirectory(Path(invitation_argument))
-    elif (label is None) == (invitation_argument is None):
+    elif (label is None) == (invitation_argument is None) or os.path.isdir(
+        invitation_argument or ""
+    ):
         raise click.UsageError("Give either INVITATION or --label.")
     # Unlike `Path.is_file`, this accepts an argument that is too long for a file name.
     if os.path.isfile(text := invitation_argument or ""):

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import tempfile
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -17,16 +18,17 @@ from stagewise.deployment.access.invitations import copy_invitation_batches
 from stagewise.deployment.control import NoLeaderError, request_change, request_leader_state
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import open_ledger
-from stagewise.deployment.phases.inheritance import create_inheritance
 from stagewise.deployment.phases.predecessor import Predecessor, read_predecessor, store_predecessor
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.transfers.blob_transfer import transfer_blobs
-from stagewise.detection.state import DetectorState, decode_state
 from stagewise.protocol.inheritance import MAX_INHERITANCE_BYTES, encode_inheritance
 from stagewise.protocol.records import Succession
 from stagewise.protocol.status import Applied, EndRun
 from stagewise.storage.files import read_blob
 from stagewise.storage.ledger_state import LedgerState
+
+if TYPE_CHECKING:
+    from stagewise.detection.state import DetectorState
 
 SIZE_MARGIN = 0.9
 """The check before the end of the run lacks the lists of members, and the last enrolments."""
@@ -39,7 +41,7 @@ def begin_succession(source: RunDirectory, run_directory: RunDirectory, is_force
     source.load_authority()
     state = _request_state(source)
     _check_successor(state, "", is_forced)
-    size = len(encode_inheritance(create_inheritance(state, {})))
+    size = len(_encode_workers(state, {}))
     if size > SIZE_MARGIN * MAX_INHERITANCE_BYTES:
         raise DeploymentError(
             f"the {len(state.workers):,} enrolments of {source.path} need {size:,} bytes, and the "
@@ -79,7 +81,7 @@ def complete_succession(
     request_change(source, EndRun(Succession(authority.run_id, config.cluster.verifiers)), Applied)
     state = _request_state(source)
     _check_successor(state, authority.run_id, is_forced=False)
-    inheritance = encode_inheritance(create_inheritance(state, _fetch_detectors(source, state)))
+    inheritance = _encode_workers(state, _fetch_detectors(source, state))
     copy_invitation_batches(source, state, run_directory)
     store_predecessor(
         run_directory,
@@ -107,7 +109,16 @@ def _check_successor(state: LedgerState, run_id: str, is_forced: bool) -> None:
         )
 
 
-def _fetch_detectors(source: RunDirectory, state: LedgerState) -> dict[int, DetectorState]:
+def _encode_workers(state: LedgerState, detectors: dict[int, "DetectorState"]) -> bytes:
+    """The detector imports PyTorch, which an `init` without a predecessor does not need."""
+    from stagewise.deployment.phases.inheritance import create_inheritance
+
+    return encode_inheritance(create_inheritance(state, detectors))
+
+
+def _fetch_detectors(source: RunDirectory, state: LedgerState) -> dict[int, "DetectorState"]:
+    from stagewise.detection.state import decode_state
+
     blob_ids = {index: blob_id for index, blob_id in enumerate(state.detectors) if blob_id}
     with open_ledger(source) as ledger:
         verifiers = ledger.running_names, state.verifiers
