@@ -40,10 +40,10 @@ The code preceded shared uploads, the faster store and the faster failover.
 | Start | 27 s to create an end stage's state. The first attempt began 119 s after the election. |
 | An attempt | Flow 105 to 190 s, reduce 18 to 159 s, prepare 23 to 33 s |
 | Attackers | Each got three strikes within five attempts, and was evicted. One step lost 2 microbatches to the noise. |
-| Honest workers | No strike and no eviction. They were late 32 times in all, counting the attackers. |
+| Honest workers | No strike and no eviction. Verifiers logged a late worker 32 times. |
 | Verifier 7 killed with SIGKILL, for good | Four refusals. Its standby got the stage after 63 s and loaded it in 37 s. The next commit came after 250 s. |
 | Peak use of a machine's memory, GB | Verifiers 17.7 (middle) and 23.5 (end); workers 14.7 |
-| Peak disk use of a verifier, GB | 14.5 (middle) and 19.1 (end), against estimates of 17.7 and 23.4 |
+| Peak disk use of a verifier, GB | 14.0 (middle) and 18.5 (end), against estimates of 17.7 and 23.4 |
 | `export --dtype bfloat16` | 198 s. `transformers` loads 6,738,415,616 parameters, with no missing or unexpected key. |
 
 The export has a loss of 10.80 on two held-out samples, and of 9.9 to 11.1 on eight unseen training samples, with a mean of 10.69.

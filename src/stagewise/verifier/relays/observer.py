@@ -26,7 +26,7 @@ from stagewise.verifier.relays.handle import RelayHandle
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import WorkItem, list_observations
 
-MIN_PART_SIZE = 2**17
+MAX_PART_COUNT = 256
 """Other requests to a relay wait behind one part of the inspector's tables."""
 
 
@@ -44,10 +44,11 @@ class Observer:
     async def send_inspector(self) -> None:
         """Each relay gets some parts and fetches the others, so this link carries them once."""
         payloads, references = self._payloads, []
-        size = max(MIN_PART_SIZE, self._tasks.codecs.hand_off_size)
+        buffers = encode_inspector(self._inspector)
+        size = max(sum(map(len, buffers)) // MAX_PART_COUNT, self._tasks.codecs.hand_off_size)
         parts = (
             StorePayload(payloads.attempt, memoryview(buffer)[start : start + size])
-            for buffer in encode_inspector(self._inspector)
+            for buffer in buffers
             for start in range(0, len(buffer), size)
         )
         relays = list(payloads.relays.values())
