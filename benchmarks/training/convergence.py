@@ -11,6 +11,7 @@ import json
 import mmap
 import multiprocessing
 import time
+from collections.abc import Sequence
 
 import numpy as np
 import torch
@@ -33,13 +34,12 @@ from stagewise.verifier.attempt.gradient_sum import (
 )
 
 HOME_UPLOADS = [
-    *(f"int2:{share}" for share in (32, 26, 22)),
-    *(f"int1:{share}" for share in (20, 20, 18, 16, 16, 15, 14)),
-    *(f"int0.5:{share}" for share in (13, 12, 12, 10, 10)),
+    *("int2.5:30", "int2:36", "int1.5:40", "int1.25:44"),
+    *("int1.25:30", "int1:40", "int0.75:24", "int0.5:12"),
 ]
-"""About what `auto` selects on `home`."""
+"""About the fractions of the microbatches that `auto` gives each codec on `home`."""
 VALIDATION_INTERVAL_STEPS = 50
-FINAL_SAMPLE_COUNT = 4096
+FINAL_SAMPLE_COUNTS = (4096,)
 
 
 def allocate_shared(*shape: int) -> Tensor:
@@ -51,7 +51,14 @@ def allocate_shared(*shape: int) -> Tensor:
 class Simulation:
     """Each process is the worker of some shares at every stage, and the verifier of some stages."""
 
-    def __init__(self, config: RunConfig, uploads: list[str], process_count: int) -> None:
+    def __init__(
+        self,
+        config: RunConfig,
+        uploads: list[str],
+        process_count: int,
+        final_sample_counts: Sequence[int] = FINAL_SAMPLE_COUNTS,
+    ) -> None:
+        self._final_sample_counts = final_sample_counts
         layouts = [create_layout(config.model, index) for index in range(config.model.stage_count)]
         self._config, self._sampler = config, Sampler(config)
         self._codecs = [StageCodecs(layout, config.compression) for layout in layouts]
@@ -99,7 +106,7 @@ class Simulation:
             self._update_states(rank, step, states)
             is_last = step + 1 == training.step_count
             if is_last or (step + 1) % VALIDATION_INTERVAL_STEPS == 0:
-                counts = (DEFAULT_SAMPLE_COUNT, FINAL_SAMPLE_COUNT)[: 1 + is_last]
+                counts = (DEFAULT_SAMPLE_COUNT, *(self._final_sample_counts if is_last else ()))
                 losses = {count: self._compute_loss(rank, states, count) for count in counts}
                 row = {"step": step + 1, "seconds": round(time.monotonic() - start_time)}
                 if rank == 0:
@@ -172,11 +179,18 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--uploads", nargs="+", default=HOME_UPLOADS, metavar="CODEC:SHARE")
     parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument(
+        "--samples",
+        type=int,
+        nargs="*",
+        default=FINAL_SAMPLE_COUNTS,
+        help="more set sizes for the last step",
+    )
     options = parser.parse_args()
     torch.set_num_threads(1)
     multiprocessing.set_start_method("fork")
     config = load_config(preset=options.preset, overrides=options.set)
-    simulation = Simulation(config, options.uploads, options.processes)
+    simulation = Simulation(config, options.uploads, options.processes, options.samples)
     for rank in range(1, options.processes):
         multiprocessing.Process(target=simulation.run_process, args=(rank,)).start()
     simulation.run_process(0)

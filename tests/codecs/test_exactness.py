@@ -17,6 +17,7 @@ from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.codecs.replica import BIT_COUNTS, ReplicaCodec
 from stagewise.codecs.residual import ResidualCodec
 from stagewise.config import CompressionConfig, ModelConfig
+from stagewise.model.parameters import Parameter, Role
 from stagewise.numerics import parallel
 
 HAND_OFF_CODECS = get_args(get_type_hints(CompressionConfig)["hand_off"])
@@ -36,7 +37,13 @@ def flush_subnormals(is_enabled=True):
 
 def create_flat_layout(hidden_size, *sizes):
     model = ModelConfig(hidden_size=hidden_size)
-    return SimpleNamespace(model=model, sizes=sizes, parameter_count=sum(sizes))
+    parameters = {
+        index: Parameter("", Role.INPUT_PROJECTION, (size // hidden_size, hidden_size))
+        for index, size in enumerate(sizes)
+    }
+    return SimpleNamespace(
+        model=model, sizes=sizes, parameters=parameters, parameter_count=sum(sizes)
+    )
 
 
 def draw_rows(generator, row_count, row_size):

@@ -1,7 +1,8 @@
 """The encoding of a worker's weight gradient. All codecs are stateless and unbiased.
 
 An integer payload is the scales of `codecs.scales`, then the packed codes of `codecs.quantizer` or
-`codecs.trellis`. The gradient is padded with zeros to whole tiles.
+`codecs.trellis`, then the terms of `codecs.components`. The codes are those of the gradient minus
+these terms, padded with zeros to whole tiles.
 """
 
 import functools
@@ -14,6 +15,13 @@ from torch import Tensor
 
 from stagewise.codecs.blocks import compute_alignment
 from stagewise.codecs.codebooks import CodeFormat, create_code_format
+from stagewise.codecs.component_kernels import (
+    Components,
+    decode_components,
+    measure_components,
+    write_components,
+)
+from stagewise.codecs.components import find_components, list_spans, subtract_components
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.float_encoder import encode_floats_with_kernel, encode_floats_with_torch
 from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, decode_floats, view_bytes
@@ -106,7 +114,7 @@ class GradientCodec:
     """Encodes the flat gradient of one stage. Instances are immutable and thread-safe.
 
     `relative_error` is the expected RMS of the noise divided by the RMS of the signal, in each of
-    `block_count` blocks of `block_size` values. Different seeds give independent noise.
+    `block_count` blocks of `block_size` values. A leading component adds no noise. Different seeds give independent noise.
     """
 
     def __init__(self, layout: StageLayout, name: str) -> None:
@@ -125,9 +133,9 @@ class GradientCodec:
         self._format = create_code_format(name, self.block_size)
         self._scales = ScaleCodec(self._padded_count, 2 if name in ("int4", "int8") else 1)
         self.relative_error = RELATIVE_ERRORS[name]
-        self.payload_size = (
-            self._scales.payload_size + self._padded_count * self._format.packed_size
-        )
+        self._spans, components_size = list_spans(layout)
+        self._codes_stop = self._scales.payload_size + self._padded_count * self._format.packed_size
+        self.payload_size = self._codes_stop + components_size
 
     def encode(self, flat: Tensor, seed: int) -> Buffer:
         """Encode a float32 gradient on its own device. The decoder needs the same `seed`.
@@ -143,7 +151,11 @@ class GradientCodec:
             return encode_floats_with_kernel(values[None], self.name)[0]
         payload = allocate_bytes(self.payload_size)
         scales = np.empty(self._padded_count, np.float32)
-        operands = (self._format[:], create_rotation(self.block_size, seed)[:], values)
+        output = payload[self._codes_stop :].view(np.int8)
+        write = functools.partial(write_components, self._spans, values, output)
+        map_index_ranges(write, len(self._spans), len(values) // max(len(self._spans), 1))
+        components = self._decode_components(payload.data)
+        operands = (self._format[:], create_rotation(self.block_size, seed)[:], components, values)
         results = (scales, payload[self._scales.payload_size :])
         quantize = functools.partial(quantize_range, *operands, *results)
         map_index_ranges(quantize, self._padded_count, self.block_size, TILE_BLOCK_COUNT)
@@ -164,7 +176,11 @@ class GradientCodec:
         )
         data = flat.new_empty(self.payload_size, dtype=torch.uint8)
         offset, scale_parts = self._scales.payload_size, []
-        for chunk in flat.split(chunk_block_count * size):
+        data[self._codes_stop :] = (components := find_components(self._spans, flat)).view(
+            torch.uint8
+        )
+        for index, chunk in enumerate(flat.split(stride := chunk_block_count * size)):
+            chunk = subtract_components(self._spans, components, index * stride, chunk)
             if padding := -len(chunk) % (TILE_BLOCK_COUNT * size):
                 chunk = torch.nn.functional.pad(chunk, (0, padding))
             blocks, signs = chunk.view(-1, size), block_signs[:, : len(chunk) // size]
@@ -184,7 +200,8 @@ class GradientCodec:
         if self.name in FLOAT_TYPES:
             return create_float_decoder(data, self._value_count)
         packed, scales = data[self._scales.payload_size :], self._scales.decode(data)
-        return create_integer_decoder(packed, scales, self._format, self._value_count, seed)
+        operands = packed, scales, self._decode_components(data), self._format
+        return create_integer_decoder(*operands, self._value_count, seed)
 
     def decode(self, payload: Buffer, seed: int) -> Tensor:
         """Decode a whole payload."""
@@ -199,7 +216,7 @@ class GradientCodec:
         return output
 
     def measure_blocks(self, payload: Buffer) -> np.ndarray:
-        """Return float32 [block_count]: an estimate of the RMS of each block's exact values.
+        """Return float32 [block_count]: an estimate of the RMS of each block's exact remainder.
 
         It is 0 for a block that decodes to zeros, and non-finite for one that can decode to
         non-finite values.
@@ -215,6 +232,17 @@ class GradientCodec:
         level_step = GAUSSIAN_STEP / 2 if self._format.bit_count == CODE_BITS else GAUSSIAN_STEP
         scale_per_rms = level_step * (1 + self.relative_error**2)
         return self._scales.decode(data)[: self.block_count] / np.float32(scale_per_rms)
+
+    def measure_norm(self, payload: Buffer, block_rms: np.ndarray) -> float:
+        """Return an estimate of the exact gradient's norm, given the result of `measure_blocks`."""
+        norm = math.sqrt(np.square(block_rms, dtype=np.float64).sum() * self.block_size)
+        if self.name in FLOAT_TYPES:
+            return norm
+        return math.hypot(norm, measure_components(self._decode_components(memoryview(payload))))
+
+    def _decode_components(self, data: memoryview) -> Components:
+        levels = np.frombuffer(data[self._codes_stop :].toreadonly(), np.int8)
+        return self._spans, decode_components(self._spans, levels)
 
     def _view_payload(self, payload: Buffer) -> memoryview:
         check_payload_size(f"the {self.name} gradient", len(payload), self.payload_size)

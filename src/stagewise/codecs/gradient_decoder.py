@@ -4,6 +4,7 @@ import numpy as np
 from numba import float32, intp, types
 
 from stagewise.codecs.codebooks import CodeFormat
+from stagewise.codecs.component_kernels import COMPONENTS_TYPE, Components, add_components
 from stagewise.codecs.quantizer import CODE_BITS, MAX_CODE
 from stagewise.codecs.rotation import GAIN, RADIX, TILE_BLOCK_COUNT, create_rotation
 from stagewise.codecs.rotation_kernels import (
@@ -28,11 +29,20 @@ from stagewise.jit import (
 )
 from stagewise.protocol.parts import Buffer
 
-DecoderOperands = tuple[np.ndarray, int, int, np.ndarray, RotationArrays, np.ndarray]
+DecoderOperands = tuple[np.ndarray, int, int, np.ndarray, RotationArrays, np.ndarray, Components]
 """The payload, the bits of a code or a float, the group size or 0 for floats, the scales, the
-rotation and the packed codebook. A named tuple would cost each call of a kernel microseconds."""
+rotation, the packed codebook and the leading components.
+A named tuple would cost each call of a kernel microseconds."""
 OPERANDS_TYPE = types.Tuple(
-    (create_input_type(types.uint8), intp, intp, float32[::1], ROTATION_TYPE, types.int32[::1])
+    (
+        create_input_type(types.uint8),
+        intp,
+        intp,
+        float32[::1],
+        ROTATION_TYPE,
+        types.int32[::1],
+        COMPONENTS_TYPE,
+    )
 )
 
 
@@ -41,7 +51,7 @@ def add_tile(
     operands: DecoderOperands, tile_index: int, factor: np.float32, sums: Matrix, scratch: Matrix
 ) -> None:
     """Add `factor` times a tile to `sums` [block size, 16]. `scratch` has room for two tiles."""
-    packed, bit_count, group_size, scales, rotation, points = operands
+    packed, bit_count, group_size, scales, rotation, points, _ = operands
     size, first_block = sums.row_count, tile_index * TILE_BLOCK_COUNT
     is_zero = True  # Like most of an embedding's gradient.
     for block in range(first_block, first_block + TILE_BLOCK_COUNT):
@@ -101,12 +111,12 @@ def add_values(
     operands: DecoderOperands, start: int, stride: int, factor: np.float32, sums: np.ndarray
 ) -> None:
     """Add `factor` times the values from index `start + row * stride` to each row of `sums`."""
-    payload, bit_count, group_size, _, rotation, _ = operands
+    payload, bit_count, group_size, _, rotation, _, components = operands
     if not group_size:
         for row in range(len(sums)):
             _add_floats(payload, bit_count, start + row * stride, factor, sums[row])
         return
-    size, decoded_index = rotation[0].shape[1], -1
+    size, decoded_index, factors = rotation[0].shape[1], -1, np.full(1, factor)
     buffer = matrices.allocate_padded(4 * size, TILE_BLOCK_COUNT)
     values, tile = buffer[:size].reshape(-1), matrices.view_array(buffer[3 * size :])
     scratch = matrices.view_array(buffer[size:])
@@ -121,6 +131,7 @@ def add_values(
                 decoded_index = tile_index
             _add_scaled(sums[row, column:], values[offset:], factor)
             column += len(values) - offset
+        add_components(components, factors, start + row * stride, sums[row])
 
 
 class GradientDecoder:
@@ -129,7 +140,7 @@ class GradientDecoder:
     def __init__(self, operands: DecoderOperands, value_count: int) -> None:
         self.operands = operands
         """The first argument of `add_values`."""
-        self.value_count = value_count
+        self.components, self.value_count = operands[-1], value_count
 
     def decode_range(self, start: int, output: np.ndarray) -> None:
         """Write the values from index `start` to the float32 `output`."""
@@ -154,17 +165,23 @@ class GradientDecoder:
 def create_float_decoder(payload: Buffer, value_count: int) -> GradientDecoder:
     """`payload` holds float32 or bfloat16 values."""
     unused = (0, np.empty(0, np.float32), create_rotation(RADIX, 0)[:], np.empty(0, np.int32))
-    operands = (_view_read_only(payload), 8 * len(payload) // value_count, *unused)
+    components = np.empty((0, 0), np.int64), np.empty((0, 0), np.float32)
+    operands = (_view_read_only(payload), 8 * len(payload) // value_count, *unused, components)
     return GradientDecoder(operands, value_count)
 
 
 def create_integer_decoder(
-    packed: Buffer, scales: np.ndarray, code_format: CodeFormat, value_count: int, seed: int
+    packed: Buffer,
+    scales: np.ndarray,
+    components: Components,
+    code_format: CodeFormat,
+    value_count: int,
+    seed: int,
 ) -> GradientDecoder:
     """`packed` and `scales` describe whole tiles."""
     block_size, bit_count, _, _, codebook, points = code_format
     data, rotation = _view_read_only(packed), create_rotation(block_size, seed)
-    operands = (data, bit_count, codebook.shape[1], scales, rotation[:], points)
+    operands = (data, bit_count, codebook.shape[1], scales, rotation[:], points, components)
     return GradientDecoder(operands, value_count)
 
 

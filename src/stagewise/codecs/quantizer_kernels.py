@@ -7,6 +7,7 @@ import numpy as np
 from llvmlite import ir
 from numba import float32, float64, int32, intp, types, uint8
 
+from stagewise.codecs.component_kernels import COMPONENTS_TYPE, Components, add_components
 from stagewise.codecs.quantizer import (
     CELL_SHIFT,
     CODE_BITS,
@@ -93,6 +94,7 @@ def _find_levels(tile: Matrix, energies: Vector, step_factor: float, max_level: 
     types.void(
         types.Tuple((intp, intp, intp, float64, int32[:, ::1], int32[::1])),
         ROTATION_TYPE,
+        COMPONENTS_TYPE,
         create_input_type(float32),
         float32[::1],
         uint8[::1],
@@ -103,29 +105,39 @@ def _find_levels(tile: Matrix, energies: Vector, step_factor: float, max_level: 
 def quantize_range(
     code_format: _FormatFields,
     rotation: RotationArrays,
+    components: Components,
     values: np.ndarray,
     scales: np.ndarray,
     packed: np.ndarray,
     start: int,
     stop: int,
 ) -> None:
-    """Write the scales and codes of the blocks [start, stop). They are whole tiles."""
+    """Write the scales and codes of the blocks [start, stop) of `values - components`.
+
+    The blocks are whole tiles.
+    """
     size, bit_count, max_level, step_factor, codebook, points = code_format
     buffer = matrices.allocate_padded((2 + SCRATCH_ROWS_PER_VALUE) * size, TILE_BLOCK_COUNT)
     tile, spare = matrices.view_array(buffer[:size]), matrices.view_array(buffer[size : 2 * size])
     scratch = matrices.view_array(buffer[2 * size :])
-    padded = np.zeros(TILE_BLOCK_COUNT * size, np.float32)
+    remainder = matrices.allocate_padded(size, TILE_BLOCK_COUNT).reshape(-1)
+    blocks = Matrix(
+        int(np.intp(remainder.ctypes.data)), size * ELEMENT_BYTES, TILE_BLOCK_COUNT, size
+    )
+    negative_one = np.full(1, -1, np.float32)
     packed_size = -(-size // codebook.shape[1] * bit_count // 8)
     for block in range(start, stop, TILE_BLOCK_COUNT):
-        address = int(np.intp(values.ctypes.data)) + block * size * ELEMENT_BYTES
-        if block * size + len(padded) > len(values):
-            address = int(np.intp(padded.ctypes.data))
-            for index in range(len(values) - block * size):
-                padded[index] = values[block * size + index]
-        matrices.transpose_rows(tile, Matrix(address, size * ELEMENT_BYTES, TILE_BLOCK_COUNT, size))
+        source = values[block * size :][: len(remainder)]
+        for index in range(len(source)):
+            remainder[index] = source[index]
+        remainder[len(source) :] = 0
+        add_components(components, negative_one, block * size, remainder)
+        matrices.transpose_rows(tile, blocks)
         tile_index = block // TILE_BLOCK_COUNT
         energies, units = _round_tile(tile, view_block_signs(rotation, tile_index))
-        rotated = rotate_tile(tile, spare, rotation, address + padded.nbytes)
+        rotated = rotate_tile(
+            tile, spare, rotation, int(np.intp(source.ctypes.data)) + source.nbytes
+        )
         code_rows = view_byte_rows(packed, tile_index * packed_size, packed_size)
         products = _find_levels(rotated, energies, step_factor, max_level)
         tile_scales = _divide_by_products(energies, products) * SCALE_FACTOR * units
@@ -136,4 +148,4 @@ def quantize_range(
             sums = requantize_tile(codebook, points, bit_count, rotated, scratch, code_rows)
             tile_scales *= _divide_by_products(vectors.convert_to_floats(sums[0]), sums[1])
         matrices.store_vector(matrices.view_array(scales), 0, block, tile_scales)
-    matrices.keep_alive((buffer, padded))
+    matrices.keep_alive((buffer, remainder))

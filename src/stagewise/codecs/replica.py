@@ -189,7 +189,7 @@ class ReplicaCodec:
         self._scales_size = 2 * block_count
         self.delta_size = self._scales_size + self.packing.packed_size
         if name == "int0.5":
-            self._sparse = SparseDeltaCodec(self.packing)
+            self._sparse = SparseDeltaCodec(layout, self.packing)
             self.delta_size = self._sparse.payload_size
 
     def create_replica(self, weights: Tensor) -> Tensor:

@@ -1,4 +1,4 @@
-"""Halves a one-bit replica delta: only the segments with the largest scales are sent.
+"""Halves a one-bit replica delta: only the segments with the largest weighted scales are sent.
 
 A segment is the shortest run of whole blocks that fills whole groups of codes. The payload is one
 bit for each segment, then the scales and codes of each selected one. An omitted segment has scales
@@ -8,17 +8,23 @@ of 0, so its difference grows until a later delta selects it. See journal/replic
 import math
 
 import numpy as np
+import torch
 
 from stagewise.codecs.blocks import GROUP_SIZE, BlockPacking
 from stagewise.codecs.floats import decode_floats
+from stagewise.model.layout import StageLayout
+from stagewise.model.parameters import Role
 from stagewise.numerics.buffers import concatenate_buffers
 from stagewise.protocol.parts import Buffer
+
+OUTPUT_PROJECTION_FACTOR = 2.5
+"""These weights and their updates are smaller than the others, and would rarely be selected."""
 
 
 class SparseDeltaCodec:
     """Converts between a dense delta and its payload. Instances are immutable and thread-safe."""
 
-    def __init__(self, packing: BlockPacking) -> None:
+    def __init__(self, layout: StageLayout, packing: BlockPacking) -> None:
         value_count = math.lcm(packing.block_size, GROUP_SIZE)
         block_count = value_count // packing.block_size
         self._segment_count = -(-packing.block_count // block_count)
@@ -28,6 +34,12 @@ class SparseDeltaCodec:
         self._segment_type = np.dtype(
             [("scales", "u1", (2 * block_count,)), ("codes", "u1", (value_count // 8,))]
         )
+        factors = [
+            OUTPUT_PROJECTION_FACTOR if parameter.role is Role.OUTPUT_PROJECTION else 1
+            for parameter in layout.parameters.values()
+        ]
+        self._parameter_factors = np.array(factors, np.float64)
+        self._block_counts = [size // packing.block_size for size in layout.sizes]
         self.payload_size = self._mask_size + self._selected_count * self._segment_type.itemsize
 
     def select_segments(self, scales: Buffer, codes: Buffer) -> memoryview:
@@ -38,11 +50,12 @@ class SparseDeltaCodec:
             segments[name] = np.pad(np.frombuffer(content, "u1"), padding).reshape(
                 len(segments), -1
             )
-        values = decode_floats(segments["scales"].tobytes(), "bfloat16").view(len(segments), -1)
+        values = decode_floats(segments["scales"].tobytes(), "bfloat16").double()
+        factors = torch.from_numpy(self._parameter_factors.repeat(self._block_counts))
+        values[: len(factors)] *= factors
+        order = values.view(len(segments), -1).norm(dim=1).argsort(stable=True)
         mask = np.zeros(len(segments), bool)
-        mask[values.double().norm(dim=1).argsort(stable=True)[-self._selected_count :].numpy()] = (
-            True
-        )
+        mask[order[-self._selected_count :].numpy()] = True
         return concatenate_buffers((np.packbits(mask).data, segments[mask].view("u1").data))
 
     def expand_payload(self, payload: Buffer) -> memoryview:

@@ -3,8 +3,6 @@
 import math
 from collections.abc import Sequence
 
-import numpy as np
-
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.hand_offs.observation import Flag
@@ -22,7 +20,7 @@ def measure_upload(
 ) -> tuple[float, Flag | None]:
     """Return the RMS for one microbatch, and a flag if no gradient of `inputs` has `payload`."""
     block_rms = codec.measure_blocks(payload)
-    magnitude = math.sqrt(np.square(block_rms, dtype=np.float64).mean())
+    magnitude = codec.measure_norm(payload, block_rms) / math.sqrt(layout.parameter_count)
     magnitude /= len(inputs) ** SHARE_SIZE_EXPONENT
     if not math.isfinite(magnitude):
         return magnitude, Flag(True, "it is not finite")

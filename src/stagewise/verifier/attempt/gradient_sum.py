@@ -7,6 +7,8 @@ from numba import typed, types
 from torch import Tensor
 
 from stagewise.codecs.blocks import compute_alignment
+from stagewise.codecs.component_kernels import COMPONENTS_TYPE, Components, add_components
+from stagewise.codecs.components import list_spans
 from stagewise.codecs.gradient import GradientCodec, select_gradient_block_size
 from stagewise.codecs.gradient_decoder import (
     OPERANDS_TYPE,
@@ -42,10 +44,17 @@ def _append_upload(uploads: list[DecoderOperands], operands: DecoderOperands) ->
 
 
 @compile_kernel(
-    types.void(_UPLOADS_TYPE, types.float32[::1], *[types.int64] * 2, types.float32[::1])
+    types.void(
+        _UPLOADS_TYPE, COMPONENTS_TYPE, types.float32[::1], *[types.int64] * 2, types.float32[::1]
+    )
 )
 def _sum_tiles(
-    uploads: list[DecoderOperands], factors: np.ndarray, size: int, start: int, sums: np.ndarray
+    uploads: list[DecoderOperands],
+    components: Components,
+    factors: np.ndarray,
+    size: int,
+    start: int,
+    sums: np.ndarray,
 ) -> None:
     """Sum a group of tiles in the layout of the codes, and transpose only their sum."""
     tile_size = size * TILE_BLOCK_COUNT
@@ -67,6 +76,7 @@ def _sum_tiles(
             target = group[offset * tile_size :][:tile_size]
             for index in range(len(target)):
                 target[index] = flat[index]
+        add_components(components, factors, start + first, group)
         for index, operands in enumerate(uploads):
             if not operands[2]:
                 add_values(operands, start + first, 0, factors[index], group.reshape(1, -1))
@@ -90,12 +100,16 @@ def sum_uploads(
 ) -> Tensor:
     total, size = allocate_floats(layout.parameter_count), select_gradient_block_size(layout)
     values, stride = total.numpy(), TASK_TILE_COUNT * TILE_BLOCK_COUNT * size
+    spans, component_size = list_spans(layout)
+    components = spans, np.zeros((len(decoders), component_size), np.float32)
+    for row, decoder in zip(components[1], decoders, strict=True):
+        row[: decoder.components[1].size] = decoder.components[1].ravel()  # Floats have none.
 
     def sum_range(start: int) -> None:
         uploads = _create_upload_list()  # Threads would contend for shared reference counts.
         for decoder in decoders:
             _append_upload(uploads, decoder.operands)
-        _sum_tiles(uploads, factors, size, start, values[start : start + stride])
+        _sum_tiles(uploads, components, factors, size, start, values[start : start + stride])
 
     starts = [(start,) for start in range(0, len(values), stride)]
     map_tasks(sum_range, starts, get_task_thread_count(len(decoders) * layout.parameter_count))
