@@ -7,6 +7,8 @@ from stagewise.codecs.errors import CodecError
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
+from stagewise.model.parameters import Role
+from stagewise.training.muon import OUTPUT_RATE_FRACTION
 
 NAMES = ("float32", "int2", "int1", "int0.5")
 LAYOUT = create_layout(ModelConfig(hidden_size=72), 0)
@@ -89,3 +91,19 @@ def test_half_bit_delta_is_the_one_bit_delta_where_the_difference_is_largest(hid
     imported = sparse.import_delta(delta, torch.device("cpu"))
     assert torch.equal(sparse.apply_with_torch(replica, imported, torch.empty(count)), result)
     assert len(sparse.apply_delta(replica, b"\xff" * len(delta))) == count
+
+
+def test_half_bit_delta_keeps_output_projections_as_close_as_other_matrices():
+    """Muon gives them smaller updates, so their errors are compared with those."""
+    layout = create_layout(ModelConfig(), 1)
+    codec, generator = ReplicaCodec(layout, "int0.5"), torch.Generator().manual_seed(0)
+    roles = [parameter.role for parameter in layout.parameters.values()]
+    is_output = torch.tensor([role is Role.OUTPUT_PROJECTION for role in roles])
+    is_output = is_output.repeat_interleave(torch.tensor(layout.sizes))
+    rates = torch.where(is_output, OUTPUT_RATE_FRACTION, 1)
+    weights = replica = torch.zeros(layout.parameter_count)
+    for _ in range(50):
+        weights = weights + rates * torch.randn(len(rates), generator=generator)
+        replica = codec.apply_delta(replica, codec.encode_delta(weights, replica))
+    errors = (weights - replica) / rates
+    assert errors[is_output].std() < 1.2 * errors[~is_output].std()

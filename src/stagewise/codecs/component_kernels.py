@@ -107,7 +107,7 @@ def decode_components(spans: np.ndarray, data: np.ndarray) -> np.ndarray:
 def add_components(
     components: Components, factors: np.ndarray, start: int, sums: np.ndarray
 ) -> None:
-    """Add each upload's components from index `start` of the gradient, times its factor, to `sums`."""
+    """Add each upload's factor times its components, from index `start` of the gradient."""
     spans, values = components
     for span in range(len(spans)):
         span_start, row_count, column_count = spans[span, 0], spans[span, 1], spans[span, 2]

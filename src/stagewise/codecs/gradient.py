@@ -114,7 +114,8 @@ class GradientCodec:
     """Encodes the flat gradient of one stage. Instances are immutable and thread-safe.
 
     `relative_error` is the expected RMS of the noise divided by the RMS of the signal, in each of
-    `block_count` blocks of `block_size` values. A leading component adds no noise. Different seeds give independent noise.
+    `block_count` blocks of `block_size` values. A leading component adds no noise. Different
+    seeds give independent noise.
     """
 
     def __init__(self, layout: StageLayout, name: str) -> None:
@@ -153,7 +154,8 @@ class GradientCodec:
         scales = np.empty(self._padded_count, np.float32)
         output = payload[self._codes_stop :].view(np.int8)
         write = functools.partial(write_components, self._spans, values, output)
-        map_index_ranges(write, len(self._spans), len(values) // max(len(self._spans), 1))
+        if span_count := len(self._spans):
+            map_index_ranges(write, span_count, len(values) // span_count)
         components = self._decode_components(payload.data)
         operands = (self._format[:], create_rotation(self.block_size, seed)[:], components, values)
         results = (scales, payload[self._scales.payload_size :])
