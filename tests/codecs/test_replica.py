@@ -5,6 +5,7 @@ import torch
 
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
+from stagewise.codecs.sparse_delta import OUTPUT_PROJECTION_FACTOR
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
 from stagewise.model.parameters import Role
@@ -82,6 +83,9 @@ def test_half_bit_delta_is_the_one_bit_delta_where_the_difference_is_largest(hid
     sparse, dense = ReplicaCodec(layout, "int0.5"), ReplicaCodec(layout, "int1")
     count = layout.parameter_count
     weights, replica = torch.linspace(9, 1, count) * (-1) ** torch.arange(count), torch.zeros(count)
+    for name, values in layout.split(weights).items():
+        if layout.parameters[name].role is Role.OUTPUT_PROJECTION:
+            values /= OUTPUT_PROJECTION_FACTOR
     delta = sparse.encode_delta(weights, replica)
     result = sparse.apply_delta(replica, delta)
     expected = dense.apply_delta(replica, dense.encode_delta(weights, replica))

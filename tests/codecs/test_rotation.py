@@ -20,7 +20,7 @@ def test_rotation_is_exactly_orthogonal(size):
 
 @pytest.mark.parametrize("name", INTEGER_CODECS)
 def test_blocks_with_the_largest_rotated_coordinates_do_not_overflow(name):
-    layout = create_layout(ModelConfig(hidden_size=128), 1)
+    layout = create_layout(ModelConfig(hidden_size=128), 0)  # An embedding has no component.
     codec, gradient = GradientCodec(layout, name), torch.zeros(layout.parameter_count)
     blocks = gradient.view(-1, 128)[:128]
     block_signs = expand_block_signs(create_rotation(128, 5), 128, gradient.device)

@@ -14,7 +14,13 @@ from stagewise.codecs.components import (
     SAMPLE_ROW_COUNT,
 )
 from stagewise.codecs.floats import MAGNITUDE_MASK, MANTISSA_BITS
-from stagewise.exact.cpu.matrices import load_masked, slice_columns, store_masked, view_array
+from stagewise.exact.cpu.matrices import (
+    load_masked,
+    load_scalar,
+    slice_columns,
+    store_masked,
+    view_array,
+)
 from stagewise.exact.cpu.vectors import LANE_COUNT, broadcast_float, multiply_add
 from stagewise.jit import compile_helper, compile_kernel, create_input_type, inline_helper
 
@@ -117,15 +123,17 @@ def add_components(
             row, column = divmod(first, column_count)
             count = min(stop - first, column_count - column)
             target = slice_columns(view_array(sums), span_start + first - start, count)
+            coefficients = slice_columns(view_array(values), offset + row, 1)
             directions = slice_columns(view_array(values), offset + row_count + column, count)
-            for index in range(0, count, LANE_COUNT):
-                total = load_masked(target, 0, index)
+            for index in range(0, count, 2 * LANE_COUNT):  # Two sums hide the latency.
+                following = index + LANE_COUNT
+                left, right = load_masked(target, 0, index), load_masked(target, 0, following)
                 for upload in range(len(values)):
-                    coefficient = values[upload, np.uintp(offset + row)] * factors[upload]
-                    total = multiply_add(
-                        load_masked(directions, upload, index), broadcast_float(coefficient), total
-                    )
-                store_masked(target, 0, index, total)
+                    scale = broadcast_float(load_scalar(coefficients, upload, 0) * factors[upload])
+                    left = multiply_add(load_masked(directions, upload, index), scale, left)
+                    right = multiply_add(load_masked(directions, upload, following), scale, right)
+                store_masked(target, 0, index, left)
+                store_masked(target, 0, following, right)
             first += count
 
 
