@@ -65,6 +65,24 @@ of at least 1,024 weights.
 | Muon | 5 | | 1.322 | |
 | AdamW | 2 | 1.364 | 1.363 | |
 
+## The output projections were rarely selected
+
+Muon later gave the output projections 0.4 of the rate. Their differences were then the smallest, so the half-bit delta omitted them until they lagged by many steps.
+The [proxy](loss-gap.md#a-faster-proxy) at hidden size 64 showed it, with four steps in flight and noisy uploads. Earlier proxies had selected within each kind of matrix.
+
+| Replica | Seeds | Loss |
+|---|--:|--:|
+| Exact; one bit | 4 | 1.3419; 1.3441 |
+| Half a bit, by the largest difference | 4 | 1.3570 |
+| **The output projections' differences count 2.5 times** | 4 | **1.3493** |
+| They count 4.3 times; the halves alternate | 4 | 1.3505; 1.3505 |
+| From the bold row: a gain of 1.55; 0.7 of the prediction | 4 | 1.3525; 1.3490 |
+| From the second row: no error in each matrix's leading 1; 4 input directions | 3 | 1.3533; 1.3548 |
+| From the second row: Gaussian errors as of a half-bit trellis code | 2 | 1.3531 |
+
+The guess was that the error in a few sharp directions matters, as it does for uploads. It does not. Alternating is as good here, but would spend half of
+the first stage's delta on embedding rows that have hardly changed. The format is the same, so stored logs replay as before.
+
 ## Decisions
 
 - beta1 stays 0.8 and the learning rate 3e-3. A wider model probably needs a lower rate; that was not

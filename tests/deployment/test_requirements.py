@@ -3,7 +3,7 @@ import pytest
 from stagewise.codecs.stage import StageCodecs
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.layout import create_layout
-from stagewise.storage.footprint import estimate_payload_bytes
+from stagewise.storage.footprint import estimate_payload_bytes, estimate_upload_bytes
 
 
 def test_estimates_are_near_the_sizes_of_the_codecs():
@@ -14,10 +14,9 @@ def test_estimates_are_near_the_sizes_of_the_codecs():
     cases = [
         (compression.hand_off, hand_off_count, codecs.hand_off_size),
         (compression.weights, parameter_count, codecs.replica.delta_size),
-        *(
-            (name, parameter_count, codecs.get_gradient_codec(name).payload_size)
-            for name in ("float32", "bfloat16", "int8", "int4", "int2", "int1", "int0.5")
-        ),
     ]
     for name, value_count, size in cases:
         assert estimate_payload_bytes(name, value_count) == pytest.approx(size, rel=0.06), name
+    for name in ("float32", "bfloat16", "int8", "int4", "int2", "int1", "int0.5"):
+        size = codecs.get_gradient_codec(name).payload_size
+        assert estimate_upload_bytes(name, layout) == pytest.approx(size, rel=0.06), name

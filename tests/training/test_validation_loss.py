@@ -7,7 +7,7 @@ import pytest
 from benchmarks.training.convergence import Simulation
 from tests.cluster import create_config
 
-DEFAULT_CODECS = ["hand_off=int8", "weight_gradient=auto", "weights=int0.5"]
+DEFAULT_CODECS = ["hand_off=int6", "weight_gradient=auto", "weights=int0.5"]
 
 
 @pytest.mark.xfail(

@@ -48,7 +48,7 @@ def _round_row(values: np.ndarray, levels: np.ndarray) -> int:
     for index in range(len(values)):
         level = np.int32(np.rint(values[index] * factor))
         levels[index] = min(max(level, np.int32(-MAX_LEVEL)), np.int32(MAX_LEVEL))
-    return exponent - LEVEL_BITS
+    return int(exponent - LEVEL_BITS)
 
 
 @inline_helper

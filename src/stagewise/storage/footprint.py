@@ -13,13 +13,14 @@ from typing import NamedTuple
 from rich.filesize import decimal as format_bytes
 
 from stagewise.config import RunConfig
-from stagewise.model.layout import create_layout
+from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.trusted import Capacity
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import get_verifier_addresses
 
 PROCESS_BYTES = 400_000_000
 """An interpreter with PyTorch loaded."""
+COMPONENT_BYTES_PER_ROW = 1.35
 SCALE_OVERHEAD = 1 / 16
 """The size of an integer code's scales, relative to its values."""
 MAX_AUTO_UPLOAD_BYTES = 128 << 20
@@ -76,6 +77,13 @@ def estimate_payload_bytes(codec_name: str, value_count: int) -> float:
     return (1 + overhead) * value_count * float(codec_name.lstrip(string.ascii_letters)) / 8
 
 
+def estimate_upload_bytes(codec_name: str, layout: StageLayout) -> float:
+    """An integer upload also has leading components, with over one byte for each row."""
+    row_count = layout.parameter_count / layout.model.hidden_size
+    component_bytes = COMPONENT_BYTES_PER_ROW * row_count * codec_name.startswith("int")
+    return estimate_payload_bytes(codec_name, layout.parameter_count) + component_bytes
+
+
 def estimate_stage_sizes(config: RunConfig, stage_index: int) -> StageSizes:
     """With `compression.weight_gradient = "auto"`, an upload counts at its largest size."""
     model, compression = config.model, config.compression
@@ -94,7 +102,7 @@ def estimate_stage_sizes(config: RunConfig, stage_index: int) -> StageSizes:
         tensor=tensor,
         snapshot=STATE_TENSOR_COUNT * tensor,
         update=gradient + (0 if compression.weights == "float32" else delta),
-        upload=estimate_payload_bytes(codec_name, parameter_count),
+        upload=estimate_upload_bytes(codec_name, create_layout(model, stage_index)),
         delta=delta,
         hand_offs=estimate_payload_bytes(compression.hand_off, value_count),
     )

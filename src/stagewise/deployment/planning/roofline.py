@@ -19,7 +19,7 @@ from stagewise.protocol.worker import BACKWARD_PASS_COUNT, ENCODING_PASS_COUNT
 from stagewise.storage.footprint import (
     FLOAT32_BYTES,
     MIN_LARGE_REPLICA_BYTES,
-    estimate_payload_bytes,
+    estimate_upload_bytes,
     estimate_stage_sizes,
 )
 from stagewise.transport.link import MEGABIT, LinkProfile, draw_worker_link
@@ -152,7 +152,7 @@ class _Stage:
     def _compute_upload_bytes(self, auto_codec: str) -> float:
         codec = self._config.compression.weight_gradient
         name = auto_codec if codec == "auto" else codec
-        return estimate_payload_bytes(name, self.layout.parameter_count)
+        return estimate_upload_bytes(name, self.layout)
 
     def _compute_download_bytes(self) -> float:
         return self._copy_count * self._operand_bytes + len(self._links) * self._sizes.delta
@@ -168,7 +168,7 @@ def compute_roofline(config: RunConfig, scenario: Scenario, seed: int) -> Roofli
     # `uplinks` has the smallest uploads. The scheduler fills them with more bits, up to this time.
     busy["upload_budget"] = middle.compute_contributor_bytes(BUDGET_CODEC) / uplink
 
-    budget_bytes = estimate_payload_bytes(BUDGET_CODEC, middle.layout.parameter_count)
+    budget_bytes = estimate_upload_bytes(BUDGET_CODEC, middle.layout)
     nodes = [stage.compute_traffic(uplink, budget_bytes) for stage in stages]
     for index in range(min(verifier_count, len(stages))):
         hosted = [item["verifier"] for item in nodes[index::verifier_count]]
