@@ -19,8 +19,8 @@ from stagewise.protocol.worker import BACKWARD_PASS_COUNT, ENCODING_PASS_COUNT
 from stagewise.storage.footprint import (
     FLOAT32_BYTES,
     MIN_LARGE_REPLICA_BYTES,
-    estimate_upload_bytes,
     estimate_stage_sizes,
+    estimate_upload_bytes,
 )
 from stagewise.transport.link import MEGABIT, LinkProfile, draw_worker_link
 from stagewise.verifier.scheduling.budget import BUDGET_CODEC, MAX_UPLINK_RATIO
