@@ -43,6 +43,7 @@ from stagewise.training.snapshot import StateBuilder, encode_snapshot
 from stagewise.training.state import StageState, StateError, StateUpdate, create_initial_state
 from stagewise.transport.host import Host
 from stagewise.transport.peers import get_verifier_addresses
+from stagewise.verifier.scheduling.replica_feed import DeltaHistory, extend_history
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +89,8 @@ class StageStorage:
         self._checkpoint_metadata: bytes | None = None
         self._settings_hash = hash_config(config)
         self._store_deadline = math.inf
+        self.delta_history: DeltaHistory | None = None
+        """Of the logs that `load_state` has replayed. A lost owner may not have sent the last."""
 
     def set_config(self, config: RunConfig) -> None:
         self._config, self._settings_hash = config, hash_config(config)
@@ -265,6 +268,8 @@ class StageStorage:
                 log = await reads.popleft()
                 reads.extend(itertools.islice(new_reads, 1))
                 await self._host.run_blocking(builder.replay_log, log)
+                retained_count = self._config.training.max_steps_in_flight + 1
+                self.delta_history = extend_history(self.delta_history, log, retained_count)
         finally:
             cancel_tasks(reads)
         return builder

@@ -236,9 +236,9 @@ class HostedStage:
         )
         stage = await self._load_stage(storage)
         stage.workers.pool.strikes.on_strike = self._on_strike
-        if self._delta_history is not None:
-            stage.workers.feed.adopt_history(self._delta_history)
-            self._delta_history = None
+        stage.workers.feed.adopt_history(storage.delta_history)
+        stage.workers.feed.adopt_history(self._delta_history)
+        storage.delta_history = self._delta_history = None
         if self._update_stage(stage):
             async with asyncio.TaskGroup() as group:
                 self.stage = stage

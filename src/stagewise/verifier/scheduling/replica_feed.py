@@ -12,10 +12,11 @@ from torch import Tensor
 
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.protocol.base import Done
+from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.worker import DeltaPart, WeightsChunk, WeightsDelta
 from stagewise.storage.footprint import MIN_DELTA_COUNT, MIN_LARGE_REPLICA_BYTES
-from stagewise.training.state import StageState
+from stagewise.training.state import StageState, UpdateLog
 from stagewise.transport.host import Disk
 from stagewise.verifier.scheduling.download_limiter import DownloadLimiter
 from stagewise.verifier.scheduling.link import Queue, Route, WorkerLink
@@ -36,11 +37,23 @@ class Replica:
 
 
 class DeltaHistory(NamedTuple):
-    """What a stage keeps of its feed while it is loaded again."""
+    """What a stage keeps of its feed while it is loaded again, or takes from its logs."""
 
     codec_name: str
     replica_hash: str
     deltas: dict[str, WeightsDelta]
+
+
+def extend_history(history: DeltaHistory | None, log: Buffer, retained_count: int) -> DeltaHistory:
+    """Add the delta of a replayed update log, and keep the last `retained_count`."""
+    update = msgspec.msgpack.decode(log, type=UpdateLog)
+    deltas, new_hash = {}, update.replica_hash
+    if history and history.codec_name == update.replica_codec and update.replica_delta:
+        content = memoryview(bytes(update.replica_delta))  # A view would keep the whole log.
+        delta = WeightsDelta(history.replica_hash, new_hash, content, retained_count)
+        deltas = history.deltas | {history.replica_hash: delta}
+        deltas.pop(new_hash, None)
+    return DeltaHistory(update.replica_codec, new_hash, dict([*deltas.items()][-retained_count:]))
 
 
 class ReplicaFeed:
@@ -103,9 +116,9 @@ class ReplicaFeed:
     def get_history(self) -> DeltaHistory:
         return DeltaHistory(self._codec.name, self.replica_hash, self._deltas)
 
-    def adopt_history(self, history: DeltaHistory) -> None:
+    def adopt_history(self, history: DeltaHistory | None) -> None:
         """Spare the workers that lacked the previous feed's last deltas a download."""
-        if (history.codec_name, history.replica_hash) == (self._codec.name, self.replica_hash):
+        if history and history[:2] == (self._codec.name, self.replica_hash):
             self._deltas = history.deltas
 
     def adopt_declared_replicas(self, link: WorkerLink) -> None:
