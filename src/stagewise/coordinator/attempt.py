@@ -101,6 +101,7 @@ class Attempt:
         self.refusal: Stall | None = None
         self.validation: Validation | None = None
         self._has_too_few = False
+        self._audit_outcome: tuple[list[int], list[list[int]]] | None = None
         self._eviction_count = len(state.evictions)
         self._phase_seconds: dict[str, float] = {}
         self.start_time = self._phase_start_time = asyncio.get_running_loop().time()
@@ -111,6 +112,8 @@ class Attempt:
             self._seal = await self._seal_microbatches()
         except AttemptRefusedError as error:
             self.refusal = error.stall
+            # A fault refuses all open attempts, whose audits must not wait for each other.
+            self._audit_outcome = await self._finish_audits()
         self._end_phase("flow")
 
     async def commit_or_refuse(self) -> None:
@@ -237,7 +240,7 @@ class Attempt:
     async def _refuse_attempt(self, stall: Stall) -> None:
         """Keep the evidence of this attempt, at every stage that can still store it."""
         self.refusal = stall
-        clean, tainted = await self._finish_audits()
+        clean, tainted = self._audit_outcome or await self._finish_audits()
         length = self._ledger.state.length
         requests = [
             Abort(self._id, index, length, clean, tainted[index]) for index in self._stage_indices

@@ -6,7 +6,8 @@
     coordinator -> stage    FinishAudits  -> AuditReport     if the attempt cannot commit
     coordinator -> stage    Abort         -> Aborted         followed by a Refusal record
 
-The flows of several attempts overlap. The other phases run for one attempt at a time, in order.
+The flows of several attempts overlap, and so does `FinishAudits` after a failed flow. The other
+phases run for one attempt at a time, in order.
 Microbatches are identified by their index in the attempt.
 """
 
