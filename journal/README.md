@@ -187,6 +187,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [Completing a lost worker's share](lost-workers.md)
 - [One dead name stalled the whole run](name-resolution.md)
 - [Auditors send parts of the uploads](shared-uploads.md)
+- [What a failover costs under load](failover-under-load.md)
 - [Paced requests, the draw, and equal uplink time](paced-requests.md)
 - [A 7B verifier with hash audits: the benchmark, and where a step goes](real-size-with-hash-audits.md)
 - [Real-size traffic under TCP with packet loss](real-tcp.md)
