@@ -29,10 +29,11 @@ def measure_bottleneck(worker_link=None, verifier_link=None):
     [
         ("worker_uplink", {"worker_link": LinkProfile(1e5, 1e9, 0.02)}),
         ("worker_downlink", {"worker_link": LinkProfile(1e9, 1e5, 0.02)}),
+        ("verifier_throughput", {"verifier_link": LinkProfile(1e6, 1e9)}),
         pytest.param(
             "verifier_throughput",
-            {"verifier_link": LinkProfile(1e6, 1e9)},
-            marks=pytest.mark.xfail(strict=True, reason="no request shows the true downlinks"),
+            {"verifier_link": LinkProfile(2e5, 1e9)},
+            marks=pytest.mark.xfail(strict=True, reason="its utilization is estimated as 18%"),
         ),
     ],
 )
@@ -49,7 +50,8 @@ def test_slow_devices_are_the_bottleneck_and_mostly_audit(monkeypatch):
     monkeypatch.setattr(workers, "run_worker", run_worker)
     bottleneck = measure_bottleneck().bottleneck
     assert bottleneck.resource == "worker_device" and bottleneck.utilization > 0.8
-    assert 0.6 < bottleneck.audit_computation_fraction < 0.8
+    # Two auditors run 3 passes each, and the contributor 4.
+    assert 0.55 < bottleneck.audit_computation_fraction < 0.65
     assert 0 < bottleneck.audit_traffic_fraction < 0.8
 
 
