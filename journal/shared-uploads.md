@@ -67,6 +67,19 @@ The choice now includes that slowness. Seconds for a step in virtual time, with 
 | 0.12 s | 0.70 | 0.57 |
 | 0.25 s | 0.86 | 0.58 |
 
+## Disturbances in virtual time
+
+| `MAX_SHARE_RATIO`, timed steps | Run | Step | Attempt | Longest attempt | Late workers |
+|---|---|--:|--:|--:|--:|
+| 2.5, 9 to 16 | Quiet | 9.72 | 40.0 | 41.6 | 0 |
+| | One restart in each step | 10.04 | 40.1 | 42.4 | 6 |
+| | A tenth pauses for 10 s before each upload | 11.67 | 46.0 | 53.1 | 40 |
+| 2, 17 to 32 | Quiet | 10.09 | 40.5 | 42.4 | 0 |
+| | The same tenth, now mostly in backoff | 11.18 | 43.7 | 51.2 | 3 |
+| 2, 9 to 16 | `audit_fraction = 0`, with all 480 workers | 9.92 | 38.2 | 40.4 | 0 |
+
+With restarts, the longest attempt is 1.06 times the mean, so late tasks are still not duplicated. Eight attempts are too few for a 99th percentile.
+
 ## Wrong guesses
 
 - **Stripes were said to gain nothing.** In that earlier model, auditors ended too late to help. But slow uplinks have small shares, whose audits end first.
