@@ -76,7 +76,8 @@ class MessageRecorder:
             elif isinstance(admission := tapped.message, Admission):
                 layout = create_layout(admission.model, admission.stage_index)
                 codecs = StageCodecs(layout, admission.compression)
-                self._results[tapped.connection_id] = ResultRecorder(self._name, codecs)
+                previous = next(reversed(self._results.values()), None)
+                self._results[tapped.connection_id] = ResultRecorder(self._name, codecs, previous)
             event = self._describe_incoming(session.peer_name, tapped.message)
         elif isinstance(tapped.message, Prepared):
             event = StepPrepared(tapped.message.stage, node=self._name)

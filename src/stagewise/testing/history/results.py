@@ -67,11 +67,14 @@ class _Transfer(NamedTuple):
 class ResultRecorder:
     """Follows one connection of the worker `name`, which answers its tasks in order."""
 
-    def __init__(self, name: str, codecs: StageCodecs) -> None:
+    def __init__(self, name: str, codecs: StageCodecs, previous: "ResultRecorder | None") -> None:
+        """`previous` followed the last connection, whose audited uploads the worker still has."""
         self._name, self._codecs = name, codecs
         self._shares = defaultdict[AttemptId, _Passes](_Passes)
         self._audited_sum = _Passes()
-        self._transfers: dict[tuple[AttemptId, int], _Transfer] = {}
+        self._transfers: dict[tuple[AttemptId, int], _Transfer] = (
+            previous._transfers if previous else {}
+        )
 
     def describe_reply(self, task: Task | FetchUpload, reply: Message) -> list[ResultSent]:
         if isinstance(task, Forward | Backward) and isinstance(reply, Tensors):
@@ -131,12 +134,13 @@ class ResultRecorder:
     def _describe_part(
         self, key: tuple[AttemptId, int], offset: int, content: memoryview
     ) -> list[ResultSent]:
+        if not content:  # The worker may have restarted since its audit.
+            return []
         claim, size = self._transfers[key]
         if len(content) == size:
             return [replace(claim, kind="transfer", outputs=(compute_digest(bytes(content)),))]
         part = UploadPart(claim.result_ids[0], offset, bytes(content))
-        event = ResultSent("part", claim.attempt, (), part=part, node=self._name)
-        return [event] if content else []
+        return [ResultSent("part", claim.attempt, (), part=part, node=self._name)]
 
     def _describe_audit(self, task: Audit, content: bytes) -> ResultSent:
         passes = _Passes() if task.summed_count is None else self._audited_sum
