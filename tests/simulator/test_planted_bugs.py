@@ -37,6 +37,7 @@ from stagewise.verifier.audits.probes import Probes
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.node import Verifier
 from stagewise.verifier.scheduling.strikes import StageStrikes
+from stagewise.verifier.scheduling.timing import LinkTiming
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.upload_transfer import UploadTransfer
 from stagewise.verifier.work_items import list_observations
@@ -177,6 +178,12 @@ def trust_the_digest_of_an_upload(monkeypatch):
     monkeypatch.setattr(UploadTransfer, "fetch_payload", accept_first_part)
 
 
+def trust_the_parts_of_an_upload(monkeypatch):
+    force_attack(monkeypatch, "changed_bit,target=weight_gradient,bit=0,sends_true_digests=true")
+    monkeypatch.setattr(LinkTiming, "compute_slice_size", lambda timing, rate: 4096)
+    monkeypatch.setattr("stagewise.verifier.upload_transfer.compute_digest", lambda _: mock.ANY)
+
+
 def restart_without_baselines(monkeypatch):
     monkeypatch.setattr(StageStorage, "load_detector", return_nothing)
 
@@ -262,6 +269,7 @@ def ignore_failed_links(monkeypatch):
         (ignore_lost_disputes, "P1: .* has no honest forward pass"),
         (ignore_one_changed_bit, "P1: .* has no honest backward pass"),
         (trust_the_digest_of_an_upload, "P1: .* no honest upload"),
+        (trust_the_parts_of_an_upload, "P1: .* no honest upload"),
         (restart_without_baselines, "P8: .* without state"),
         (evict_on_timeouts, "P[59]: .* only honest results"),
         (skip_probes, "P4: .* remained for"),

@@ -153,6 +153,7 @@ class Cluster:
                         self._stored_entries[data] = index
                         self.on_record(index, record)
 
+        self._install_credentials(host)
         host.local_log.on_write = report_stored_records
         name = host.process.name
         shared_log = FakeSharedLog(self.etcd, host.process) if self.etcd else None
