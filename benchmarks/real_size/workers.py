@@ -124,6 +124,7 @@ class Replies:
         content = np.random.default_rng(0).bytes(codec.payload_size)
         payload = np.frombuffer(content, np.uint8).copy()
         codec._scales.encode_with_kernel(np.ones(codec._padded_count, np.float32), 0, payload)
+        payload[codec._codes_stop :] = 1  # Small, finite components.
         return payload.data, compute_digest(payload.data)
 
 

@@ -16,6 +16,7 @@ from stagewise.config import (
 )
 from stagewise.model.layout import create_layout
 from stagewise.numerics import parallel
+from stagewise.protocol.parts import MIN_SHARED_BYTES
 from stagewise.training.snapshot import (
     StateBuilder,
     encode_snapshot,
@@ -39,6 +40,7 @@ REPLAY_SCRIPT = """
 import pathlib, sys
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
+from stagewise.protocol.parts import MIN_SHARED_BYTES
 from stagewise.training.snapshot import encode_snapshot, rebuild_state
 snapshot, *logs = [path.read_bytes() for path in sorted(pathlib.Path(sys.argv[1]).iterdir())]
 state = rebuild_state(create_layout(ModelConfig(), 0), snapshot, logs)
@@ -195,3 +197,15 @@ def test_snapshot_omits_the_moments_of_step_0():
     rebuilt = rebuild_state(LAYOUT, snapshot, [])
     assert rebuilt.weights_hash == state.weights_hash
     assert not (rebuilt.first_moment.any() or rebuilt.second_moment.any())
+
+
+@pytest.mark.parametrize("weights", ["float32", "int0.5"])
+def test_long_log_is_assembled_around_its_gradient(weights):
+    model = ModelConfig(stage_count=1, layer_count=1, hidden_size=512, head_count=4)
+    layout = create_layout(model, 0)
+    config = RunConfig(model=model, compression=CompressionConfig(weights=weights))
+    state = create_initial_state(layout, config)
+    update = apply_gradient(state, layout, config, torch.ones(layout.parameter_count), 1.0)
+    assert len(update.log) > MIN_SHARED_BYTES
+    rebuilt = rebuild_state(layout, b"".join(encode_snapshot(lambda: state)), [update.log])
+    assert rebuilt.replica_hash == update.state.replica_hash

@@ -87,6 +87,12 @@ def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:
     return torch.from_numpy(allocate_bytes(count * dtype.itemsize)).view(dtype)
 
 
+def fill_with_zeros(flat: Tensor) -> Tensor:
+    """Use all threads, because the first access to a page can take milliseconds in a VM."""
+    map_row_ranges(lambda part: part.fill(0), flat.numpy())
+    return flat
+
+
 def concatenate_buffers(buffers: Iterable[Buffer]) -> memoryview:
     """Like `bytes.join`, but other threads run during the copy."""
     parts = [np.frombuffer(buffer, np.uint8) for buffer in buffers]

@@ -14,7 +14,7 @@ import numpy as np
 
 from stagewise.codecs.floats import view_bytes
 from stagewise.model.layout import StageLayout
-from stagewise.numerics.buffers import allocate_floats
+from stagewise.numerics.buffers import allocate_floats, fill_with_zeros
 from stagewise.protocol.parts import Buffer
 from stagewise.training.replay import StateTensors, decode_update_log, replay_update
 from stagewise.training.state import StageState, StateError, create_state
@@ -92,6 +92,8 @@ class StateBuilder:
 
     def _read_snapshot(self) -> _Reader:
         (first_byte,) = yield from _read_bytes(1)
+        for tensor in self._tensors:
+            fill_with_zeros(tensor)  # Otherwise this thread would take all page faults.
         if first_byte in (2, FORMAT_VERSION):
             yield from self._read_ranges()
         elif first_byte == _MESSAGEPACK_MAP_32:

@@ -18,8 +18,13 @@ from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout
-from stagewise.numerics.buffers import allocate_bytes, allocate_floats, concatenate_buffers
-from stagewise.protocol.parts import encode_parts
+from stagewise.numerics.buffers import (
+    allocate_bytes,
+    allocate_floats,
+    concatenate_buffers,
+    fill_with_zeros,
+)
+from stagewise.protocol.parts import MIN_SHARED_BYTES, encode_parts
 from stagewise.training.muon import create_muon_mask, orthogonalize_matrices
 from stagewise.training.optimizer import (
     StepScalars,
@@ -29,6 +34,9 @@ from stagewise.training.optimizer import (
     update_weights,
 )
 from stagewise.training.update_codec import DIRECTION_FIELD, GRADIENT_FIELD, UpdateCodec, ValueType
+
+_LOG_MARGIN_BYTES = 4096
+"""Room for the short fields on each side of a log's gradient."""
 
 
 class StateError(ValueError):
@@ -87,7 +95,7 @@ def create_initial_state(layout: StageLayout, config: RunConfig) -> StageState:
     """Return the state of version 0."""
     weights = create_initial_weights(layout, config.training.seed)
     replica = ReplicaCodec(layout, config.compression.weights).create_replica(weights)
-    first_moment, second_moment = (allocate_floats(len(weights)).zero_() for _ in range(2))
+    first_moment, second_moment = (fill_with_zeros(allocate_floats(len(weights))) for _ in range(2))
     return create_state(0, weights, first_moment, second_moment, replica)
 
 
@@ -107,9 +115,13 @@ def apply_gradient(
         raise StateError(f"global_norm is {global_norm}, expected a finite value")
     scalars = compute_scalars(config, state.version, float(global_norm), microbatch_count)
     value_type: ValueType = "float32" if config.compression.weight_gradient == "float32" else "int8"
-    weights = gradient_sum
-    payload, moments = _run_optimizer(state, layout, scalars, value_type, weights)
-    codec = ReplicaCodec(layout, config.compression.weights)
+    weights, codec = gradient_sum, ReplicaCodec(layout, config.compression.weights)
+    mask = create_muon_mask(layout, scalars.uses_muon)
+    update_codec = UpdateCodec(value_type, mask, len(weights))
+    size = update_codec.payload_size + (0 if codec.name == "float32" else codec.delta_size)
+    buffer = allocate_bytes(size + 2 * _LOG_MARGIN_BYTES)
+    payload = buffer[_LOG_MARGIN_BYTES:][: update_codec.payload_size]
+    moments = _run_optimizer(state, layout, scalars, update_codec, payload, weights)
     replica = predict_weights(scalars, state.weights, weights)
     delta = codec.encode_delta(replica, state.replica)
     if codec.name != "float32":
@@ -127,26 +139,41 @@ def apply_gradient(
         replica_codec=codec.name,
         replica_delta=memoryview(b"") if codec.name == "float32" else delta,
     )
-    return StateUpdate(result, concatenate_buffers(encode_parts(log)), delta)
+    return StateUpdate(result, _encode_log(log, buffer), delta)
+
+
+def _encode_log(log: UpdateLog, buffer: np.ndarray) -> memoryview:
+    """`log.gradient` follows the margin in `buffer`, where it stays unless it is short."""
+    parts = encode_parts(log)
+    if len(log.gradient) < MIN_SHARED_BYTES:
+        return concatenate_buffers(parts)
+    start = stop = _LOG_MARGIN_BYTES - len(parts[0])
+    for index, part in enumerate(parts):
+        if index != 1:
+            np.copyto(buffer[stop : stop + len(part)], np.frombuffer(part, np.uint8))
+        stop += len(part)
+    return buffer[start:stop].data
 
 
 def _run_optimizer(
     state: StageState,
     layout: StageLayout,
     scalars: StepScalars,
-    value_type: ValueType,
+    codec: UpdateCodec,
+    payload: np.ndarray,
     buffer: Tensor,
-) -> tuple[np.ndarray, tuple[Tensor, Tensor]]:
-    """Replace the gradient in `buffer` by the new weights. Return the payload and the moments."""
+) -> tuple[Tensor, Tensor]:
+    """Replace the gradient in `buffer` by the new weights, and log it. Return the moments."""
     mask = create_muon_mask(layout, scalars.uses_muon)
-    codec = UpdateCodec(value_type, mask, len(buffer))
     blocks = buffer.numpy().reshape(len(mask), -1)
-    codec.encode_field(GRADIENT_FIELD, blocks, payload := allocate_bytes(codec.payload_size))
+    codec.encode_field(GRADIENT_FIELD, blocks, payload)
     codec.decode_field(GRADIENT_FIELD, payload, blocks)
     moments = update_moments(scalars, mask, blocks, state.first_moment, state.second_moment)
     if scalars.uses_muon:
-        orthogonalize_matrices(layout, buffer.numpy(), allows_integers=value_type != "float32")
+        orthogonalize_matrices(
+            layout, buffer.numpy(), allows_integers=codec.value_type != "float32"
+        )
         codec.encode_field(DIRECTION_FIELD, blocks, payload)
         codec.decode_field(DIRECTION_FIELD, payload, blocks)
     update_weights(scalars, mask, blocks, state.weights)
-    return payload, moments
+    return moments

@@ -78,7 +78,7 @@ class UpdateCodec:
     """Converts between a stage's values, as float32 blocks, and one field of a uint8 payload."""
 
     def __init__(self, value_type: ValueType, muon_mask: np.ndarray, value_count: int) -> None:
-        self._value_type = value_type
+        self.value_type = value_type
         self._muon_mask = muon_mask
         self._field_count = 2 if muon_mask.any() else 1
         if value_type == "int8":
@@ -88,7 +88,7 @@ class UpdateCodec:
 
     def encode_field(self, field: int, blocks: np.ndarray, payload: np.ndarray) -> None:
         """The gradient must be encoded before the direction."""
-        if self._value_type == "int8":
+        if self.value_type == "int8":
             encode_range = functools.partial(_encode_range, field)
             map_row_ranges(encode_range, self._muon_mask, blocks, *self._split_payload(payload))
         else:
@@ -96,7 +96,7 @@ class UpdateCodec:
 
     def decode_field(self, field: int, payload: np.ndarray, blocks: np.ndarray) -> None:
         """Round `blocks` as `encode_field` has stored them in `payload`."""
-        if self._value_type == "int8":
+        if self.value_type == "int8":
             decode_part = functools.partial(decode_range, field)
             map_row_ranges(decode_part, self._muon_mask, blocks, *self._split_payload(payload))
 
@@ -106,10 +106,10 @@ class UpdateCodec:
         bounds, codes, absent = (
             np.empty(shape, item) for item in (np.uint16, np.uint8, np.float32)
         )
-        if self._value_type == "int8":
+        if self.value_type == "int8":
             bounds, codes = self._split_payload(np.frombuffer(payload, np.uint8))
             return bounds.copy(), codes, absent, absent  # A payload in a log may be unaligned.
-        values = decode_floats(payload, self._value_type).numpy()
+        values = decode_floats(payload, self.value_type).numpy()
         gradient, *rest = values.reshape(self._field_count, shape[0], -1)
         return bounds, codes, gradient, rest[0] if rest else absent
 
