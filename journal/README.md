@@ -196,6 +196,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [The limit on one worker's share](share-limit.md)
 - [The step time with hash audits](step-time-with-hash-audits.md)
 - [TLS outside the event loop](tls-threads.md)
+- [The whole `7b` preset on separate machines](whole-7b-model.md)
 
 Up to release 0.5.0:
 

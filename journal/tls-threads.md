@@ -57,7 +57,7 @@ The same benchmark with `int6` hand-offs, seven steps and no snapshot, on four c
 | A TLS thread takes its own slices of a write, and is woken once for it | 18.1 | 3.8 | 8.7 | 0.44 |
 
 The target of 2.5 s is missed, and the second change has no measurable gain. It lowered the samples in `write`'s wake-up from 14% to 5%.
-The first row shared its cores with other jobs, so the steps are not comparable.
+The first row shared its cores with other jobs, so the steps are not comparable. A repetition of the second, under a profiler and beside other jobs, took 5.2 s in steps of 29 s.
 
 `perf` on the loop's thread: the interpreter 46%, the kernel 29%, libc 16%. Two thirds of the kernel's part is `futex`, since each
 wake-up of a thread releases the interpreter lock, and about 30 threads then compete for it. No Python function has over 5%:

@@ -77,5 +77,8 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Seen with hash audits, without a test yet
 
+- With 128 workers a stage, a tenth of them hostile, a busy verifier missed the default failover timeout, and [stages kept moving](relays.md#2048-workers).
+- Honest CPU workers of the [7B model](whole-7b-model.md#what-went-wrong) are often late, and a stage of three then loses whole attempts.
+- With relays and 1 Gbit/s, [real processes](relays.md#real-processes) had many late workers. Workers that refuse relays [may slow a step](relays.md#open).
 - The first step of a 7B stage reports a stall of the storage while Muon runs. Two of five honest 7B workers on shared cores were late once.
 - One gross attacker on the slowest link lasted 24 attempts at 8 steps in flight, in one of 163 random harness runs.
