@@ -125,7 +125,7 @@ The target is missed. The last row covers ten uneven steps, and a window that be
 - **The control process is a limit.** At an eighth of the speed, the first stage's used 90% of a core, and the one worker machine that we sampled had a load of 9 on 8 cores.
   Its cost is per message, so it would be the same at real size: over 10 s a step. The profile is flat. Drawing auditors has 9%, since it sums every worker's backlog.
   Checking deadlines had 6%, since each check read all workers' peaks; that now happens once in a tick, and was not measured again.
-- **With attackers and the default `cluster.failover_seconds` of 2, the run collapsed.** Three attempts were refused as usual, and then a verifier was silent for 2 s. Stages moved seven or more times
+- **With attackers and the default `cluster.failover_seconds` of 2, the run collapsed.** Three attempts were refused as usual, and then a verifier was silent for 2 s. The leader changed the placement six times
   in 15 s, to verifiers that were busy already, and 1,196 workers were offline. We stopped it there. Disputes with a quorum of 43 are the suspect.
 
 ## Open
