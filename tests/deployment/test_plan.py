@@ -6,13 +6,16 @@ import pytest
 
 from tests.cluster import invoke_command
 
+FAST_VERIFIERS = "--process-mbytes=100000", "--optimizer-seconds=0.3"
+
 
 def create_plan(*arguments, preset="7b"):
-    return json.loads(invoke_command("plan", f"--preset={preset}", "--json", *arguments))
+    options = f"--preset={preset}", "--json", *FAST_VERIFIERS, *arguments
+    return json.loads(invoke_command("plan", *options))
 
 
 def test_scale_model_has_a_tenth_of_the_step_time():
-    expected = create_plan()["step_seconds"] / 10
+    expected = create_plan("--optimizer-seconds=3")["step_seconds"] / 10
     assert create_plan(preset="home")["step_seconds"] == pytest.approx(expected, rel=0.02)
 
 
@@ -37,6 +40,7 @@ def test_totals_follow_from_the_step():
         ("--verifier-mbit=1000", "verifier_link", "--relays-per-stage=4"),
         ("--verifiers=4", "verifier_link", "--verifiers=16"),
         ("--verifier-mbit=1000 --relays-per-stage=1", "relay_link", "--relays-per-stage=2"),
+        ("--process-mbytes=300", "verifier_process", "--relays-per-stage=4"),
         ("--optimizer-seconds=30", "optimizer", "--optimizer-seconds=10"),
         ("--set=training.max_steps_in_flight=1", "latency", "--set=training.max_steps_in_flight=4"),
     ],
@@ -52,7 +56,8 @@ def test_run_directory_and_its_file_give_their_own_machines(tmp_path):
     verifiers = ",".join(f"127.0.0.1:{port}" for port in range(7410, 7414))
     invoke_command("init", tmp_path, "--preset=7b", f"--verifier={verifiers}")
     for path in (tmp_path, tmp_path / "run.toml"):
-        assert json.loads(invoke_command("plan", path, "--json")) == create_plan("--verifiers=4")
+        output = invoke_command("plan", path, "--json", *FAST_VERIFIERS)
+        assert json.loads(output) == create_plan("--verifiers=4")
 
 
 @pytest.mark.parametrize(

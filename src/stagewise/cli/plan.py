@@ -13,7 +13,7 @@ from stagewise.cli.options import PRESET_NAME, LocalPath, override_option
 from stagewise.config import RunConfig
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.deployment.planning.plan import Plan, create_plan
-from stagewise.deployment.planning.roofline import Scenario
+from stagewise.deployment.planning.roofline import PROCESS_BYTES_PER_SECOND, Scenario
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.transport.peers import get_verifier_addresses
 
@@ -27,6 +27,8 @@ LIMITS = {
         "Use faster links, a verifier for each stage, or relays.",
     ),
     "relay_link": ("relays' links", "Add relays."),
+    "verifier_process": ("verifiers' throughput", "Add relays, which may share their machines."),
+    "relay_process": ("relays' throughput", "Add relays."),
     "optimizer": ("verifiers' optimizer", "Use more cores, or a verifier for each stage."),
     "latency": ("pipeline's latency", "Raise training.microbatch_count or max_steps_in_flight."),
 }
@@ -67,7 +69,14 @@ POSITIVE = _FiniteRange(1e-3, 1e9)
 @click.option(
     "--optimizer-seconds",
     type=POSITIVE,
-    help="A verifier's time for the update of a middle stage. Default: 3 for the 7b preset.",
+    help="A verifier's time for the update of a middle stage. Default: 7.6 for the 7b preset.",
+)
+@click.option(
+    "--process-mbytes",
+    type=POSITIVE,
+    default=PROCESS_BYTES_PER_SECOND / 1e6,
+    show_default=True,
+    help="The MB/s that one verifier or relay can send and receive together.",
 )
 @click.option("--json", "is_json", is_flag=True, help="Print one JSON object.")
 def command(
@@ -83,6 +92,7 @@ def command(
     relays_per_stage: int | None,
     verifier_mbit: float | None,
     optimizer_seconds: float | None,
+    process_mbytes: float,
     is_json: bool,
 ) -> None:
     """Estimate a run's step time, duration, traffic and risk, and name what limits it.
@@ -113,6 +123,7 @@ def command(
         relays_per_stage,
         hostile_fraction,
         optimizer_seconds,
+        1e6 * process_mbytes,
     )
     plan = create_plan(config, scenario)
     if is_json:
@@ -137,7 +148,7 @@ def _print_plan(config: RunConfig, plan: Plan) -> None:
     }
     if local.rate_scale != 1 and local.delay_scale:
         rows["step"] += f", which stands for {plan.step_seconds / local.delay_scale:.1f} s"
-        rows["step"] += " at real size. All other figures are the scale model's"
+        rows["step"] += " of real links and devices. The other figures are the scale model's"
     click.echo("\n".join(f"{label:<15}{value}" for label, value in rows.items()) + "\n")
     limits = Table("resource", "seconds a step", box=None, pad_edge=False)
     for name, seconds in plan.limit_seconds.items():

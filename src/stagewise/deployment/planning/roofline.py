@@ -32,8 +32,10 @@ SMOOTHING_EXPONENT = 2.5
 """Fitted in journal/paced-requests.md."""
 RESULT_SIZE_RATIOS = {"int6": 0.6, "int8": 0.73}
 """Of a compressed result to an operand, for a new model. See docs/compression.md."""
-OPTIMIZER_PARAMETERS_PER_SECOND = 135e6
-"""Of the sum, Muon and the store together: 3 s for a middle stage of the `7b` preset."""
+OPTIMIZER_PARAMETERS_PER_SECOND = 53e6
+PROCESS_BYTES_PER_SECOND = 300e6
+"""Both are of one 7B verifier on 16 cores with AVX2: its sum and Muon, and what it sends plus what
+it receives. See docs/performance.md. A scale model does not slow them down."""
 
 DrawLink = Callable[[LocalConfig, random.Random], LinkProfile]
 
@@ -53,6 +55,7 @@ class Scenario(NamedTuple):
     evicted_fraction: float = 0.0
     optimizer_seconds: float | None = None
     """Of a middle stage. Default: from `OPTIMIZER_PARAMETERS_PER_SECOND`."""
+    process_bytes_per_second: float = PROCESS_BYTES_PER_SECOND
     draw_link: DrawLink = draw_worker_link
 
 
@@ -180,11 +183,12 @@ def compute_roofline(config: RunConfig, scenario: Scenario, seed: int) -> Roofli
     for role in [role for role in traffic if role != "worker"]:
         rate = local.verifier_mbit * MEGABIT * local.rate_scale / 8
         busy[f"{role}_link"] = max(traffic[role]) / rate
+        size = max(sum(item[role]) for item in nodes)
+        busy[f"{role}_process"] = size / scenario.process_bytes_per_second
 
     optimizer_seconds = scenario.optimizer_seconds
     if optimizer_seconds is None:
-        rate = OPTIMIZER_PARAMETERS_PER_SECOND * local.rate_scale
-        optimizer_seconds = middle.layout.parameter_count / rate
+        optimizer_seconds = middle.layout.parameter_count / OPTIMIZER_PARAMETERS_PER_SECOND
     ratio = max(stage.layout.parameter_count for stage in stages) / middle.layout.parameter_count
     prepare_seconds = ratio * optimizer_seconds * math.ceil(len(stages) / verifier_count)
     path_seconds = sum(stage.compute_path_seconds() for stage in stages)
