@@ -36,3 +36,6 @@ A worker replaces its certificate with the one in each `Admission`. Until then, 
 ## Tests
 
 `tests/deployment/test_credentials.py` rotates on real processes, `tests/transport/test_tls.py` checks each pair of generations, and the simulator has the scenario `rotation`.
+
+Its seeds 0 to 24 pass, with 75 rotations. Deployments that releases 0.3.0, 0.4.0 and 0.5.0 had created and trained were also upgraded, restored, rotated and taken into a second phase,
+with their own invitations. The first two also trained on their old bundles before that; 0.5.0 has the same format. The backups were those of 0.4.0 and 0.5.0, because 0.3.0 made none.

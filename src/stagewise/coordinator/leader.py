@@ -329,7 +329,10 @@ class Leader:
                 count = max(count, self._config.scheduling.min_workers_per_stage)
                 footprint = estimate_footprint(self._config, index, count, len(state.cursors))
                 footprints[index] = min(footprints[index], footprint)
-        cluster = self._health.get_view(self._machines).exclude_verifiers(+self.drained_names)
+        cluster = self._health.get_view(self._machines)
+        # If another verifier fails meanwhile, the run may need the drained ones.
+        if (drained_names := +self.drained_names) and self._can_exclude(drained_names):
+            cluster = cluster.exclude_verifiers(drained_names)
         excess_stages = DiskReserves(self._config, state, cluster).excess_stages
         cluster = dataclasses.replace(cluster, excess_stages=excess_stages)
         return place_stages(state.placements, footprints, cluster)

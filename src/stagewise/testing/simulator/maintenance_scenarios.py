@@ -74,6 +74,10 @@ class RemovalSimulation(EpisodeSimulation):
             await self.require_commits(1)
             if victim not in cluster.verifiers:
                 break
+            # The leader rightly refuses while too few of the others are healthy.
+            await self._wait_until(
+                lambda: not self._has_other_fault(victim), COMMAND_TIMEOUT_SECONDS
+            )
             cluster.start_operator(request)
         else:
             raise ViolationError("progress", f"{victim.name} stays: {self._describe_stalls()}")
@@ -84,6 +88,11 @@ class RemovalSimulation(EpisodeSimulation):
         ):
             victim.disk.restore_image(image)
             victim.start_process()
+
+    def _has_other_fault(self, victim: Machine) -> bool:
+        names = tuple(item.name for item in self.cluster.verifiers if item is not victim)
+        statuses = self.cluster.get_statuses()
+        return any(text.startswith(names) for status in statuses for text in status.warnings)
 
     def _check_record(self, index: int, record: Record) -> None:
         """From its removal on, no check counts a verifier's disk."""
