@@ -21,6 +21,7 @@ Bytes of side information are not charged.
 | Rank 2 | 4 | −0.7% | Twice that |
 
 At hidden size 128, with four steps in flight and two seeds, rank 1 gave −0.6% and rank 4 −0.7%. Higher ranks may gain more at width 4,096, where their bytes are negligible. That is unmeasured.
+The [production code](loss-gap.md#with-the-production-code) gained 0.2 and 0.7% on two seeds.
 
 **Wrong guesses.** I expected to need 1/16 of the directions, and had designed a shared basis with a protocol change. Whitening fully, or the embedding too, was worse than
 whitening mildly, by up to 2.5%. I also expected some parameters to deserve more bits. With noise in one kind alone, the loss rose about in proportion to its size:

@@ -1,6 +1,7 @@
 # The gap to dense Muon
 
 The loss should be within 2% of dense, synchronous Muon. These changes took it from 5.0% to 2.9% on a small model, so **the target is still missed**.
+With `int6` hand-offs and [two more changes](#a-second-attempt), it is 3.1% on new seeds.
 Nothing here ran at the shape of `home`, where one run takes several core-hours, or at 7B. Settings were chosen on the reported validation set.
 
 ## Each gain, with the production code
@@ -77,3 +78,79 @@ One paired run each unless two are shown. **Differences under 0.5% are unresolve
 
 Five workers compute each share, and one uploads it. If groups of five summed the same 40 microbatches, and each uploaded a fifth of the sum, the same bytes
 would carry about 3 bits a value. But colluders would know their group before they claim, so it needs another draw of auditors.
+
+## A second attempt
+
+The hand-offs had meanwhile become `int6`. All production runs below have the model of the manual. No GPU was available, and a `home` step takes 10 core-seconds, so `home` is still unmeasured.
+
+### The causes, each alone
+
+On the first 4,096 held-out sequences, before the changes below. Dense gives 1.2203 on seed 0 with the final Muon, and 1.219 on seeds 0 and 1 with its draft.
+
+| Cause | Loss, by seed | Over dense |
+|---|---|--:|
+| Uploads, `v = 0.29` | 1.2464, 1.2470 | 2.3% |
+| Four steps in flight | 1.2288, 1.2319 | 0.9% |
+| `int6` hand-offs at 7 boundaries; `home` has 15 | 1.2267 | 0.5% |
+| The half-bit delta, in the proxy at depth 4 | | 0.7 to 1.1% |
+
+The parts add up to more than the whole.
+
+### A faster proxy
+
+A throwaway C++ forward and backward pass in bfloat16, whose gradient was within 1% of autograd's, with the production Muon in PyTorch and Gaussian noise for uploads.
+At hidden size 64 and 4 layers a run takes 30 s, where the first proxy took 170 s at size 128. So most rows have three or four seeds. **Differences under 0.3% are unresolved.**
+Its gap is larger than that of the production code: 3.9% with the best rate for each side.
+
+It found two gains: a [leading component](leading-components.md) in uploads, 0.6%, and a [fairer selection](replica-delta.md#the-output-projections-were-rarely-selected) in the delta, 0.6%.
+
+| Also tried, at depth 4 with noise and the half-bit delta | Seeds | Loss |
+|---|--:|--:|
+| Correcting the stale gradient by a Kronecker estimate of the Hessian, times the weights' distance from the replica | 4 | −0.3% |
+| That at half the strength and before the fairer selection; with a diagonal estimate; for AdamW's parameters only | 2 | −0.1; +0.8; −0.1% |
+| Muon's `SHIFT` times 4, which shrinks the directions below the codec's noise | 2 | +0.4% |
+| Half the prediction; 1.4 times it; full prediction only in four leading directions | 2 or 3 | −0.1; +0.1; −0.3% |
+| 0.3 of the rate in each matrix's leading direction | 3 | +0.2% |
+| `gradient_fraction` of 0.1; 0.25; falling to 0.03 | 3 or 4 | +0.3; +0.4; +0.1% |
+| Momentum 0.985; rising from 0.93 to 0.99 | 3 or 4 | +0.4; +0.1% |
+| Weight decay 0.1; a plateau for 30% of the steps; a convex decay to 0 | 3 or 4 | +0.1; 0.0; +0.5% |
+| Output projections at 0.25; 0.6 of the rate | 4 | +0.4; +0.3% |
+| Larger initial weights; larger rates for AdamW's parameters | 4 | +0.8; +1.1% |
+
+The Kronecker correction was not built. It needs four more full products for each matrix and two stored covariances, which would about double the verifier's step.
+None of the changes that were kept applies to the dense reference.
+
+### With the production code
+
+On seeds 2 and 3, and on held-out sequences 8,192 to 16,383. Neither was used for any choice before these runs.
+
+| Run | Seed 2 | Seed 3 | Over dense |
+|---|--:|--:|--:|
+| Dense | 1.2207 | 1.2170 | |
+| Before, with `int6` hand-offs | 1.2576 | 1.2655 | 3.5% |
+| With leading components | 1.2555 | 1.2571 | 3.1% |
+| **And the fairer selection: the default** | 1.2590 | 1.2541 | 3.1% |
+
+Seeds 0 and 1 of the default gave 1.2551 and 1.2559, and seed 0 with `float32` hand-offs 1.2520.
+**The proxy promised 1.2%, and the production code shows 0.4%**, which two seeds barely resolve. The selection's gain does not show at all. It stays, because it costs nothing.
+
+One pair of runs had the width, vocabulary and batch of `home`, but 8 layers in 4 stages, and `v = 0.21`. It gave 1.1720 against 1.1309, which is **3.6%**.
+Both had the small model's rates, untuned. I had expected a smaller gap than the small model's, as on release 0.4.0. So `home` probably misses the target by more.
+
+### The budget, again
+
+Auditors now [send parts of the uploads](shared-uploads.md). Times are from `benchmarks.goodput.virtual` on link seed 0, with shares of at most 2.5 times the median in the first row and 2 in the others.
+The first row has no leading components, which add 3% to its uploads.
+
+| Budget; `MAX_UPLINK_RATIO` | Step, s | `v` | Gap, interpolated | Time to the reference's loss, projected |
+|---|--:|--:|--:|--:|
+| **`int1.25`; 2** | 10.06 | 0.284 | 3.05% | 1 |
+| `int1.5`; 1.7 | 10.83 | 0.224 | 2.7% | 0.98 to 1.00 |
+| `int2`; 1.3 | 11.63 | 0.138 | 2.15% | 0.93 to 0.98 |
+
+The gaps are interpolated between the mix (`v = 0.29`, 3.1%) and `int2` alone (`v = 0.096`, 1.9%). `int1.5` alone (`v = 0.2`) gave 1.9 and 3.4% on the two seeds, which shows how much single runs differ.
+The projection takes 19 to 24% more steps for each 1% of loss, from the first proxy. An error of 0.3% in a gap thus moves it by 7%, and **the three budgets tie**.
+None meets both targets, so the default stays the one that meets the step time.
+
+Giving all workers similar bits lowers `v` for the same bytes, but slow uplinks then wait for their auditors. The queue model showed no gain at equal time,
+and virtual time gave 12.8 s for `v = 0.16`.

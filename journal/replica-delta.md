@@ -82,6 +82,7 @@ The [proxy](loss-gap.md#a-faster-proxy) at hidden size 64 showed it, with four s
 
 The guess was that the error in a few sharp directions matters, as it does for uploads. It does not. Alternating is as good here, but would spend half of
 the first stage's delta on embedding rows that have hardly changed. The format is the same, so stored logs replay as before.
+Two seeds of the [production code](loss-gap.md#with-the-production-code) showed no gain.
 
 ## Decisions
 
