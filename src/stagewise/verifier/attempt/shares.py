@@ -34,6 +34,10 @@ class Shares:
         self._selected_records = {key: detector.get_record(key) for key in links}
         timings = {worker_id: link.timing for worker_id, link in links.items()}
         capacities = self.pool.capacity.compute_capacities(timings)
+        # A quorum audits the share of a worker with a strike, so it is no larger than the median.
+        median = statistics.median_low(capacities.values())
+        for key in filter(detector.count_strikes, links):
+            capacities[key] = min(capacities[key], median)
         # A selected worker gets no probe, so an empty share would omit its test.
         tested_states = State.PROBATION, State.UNVERIFIED
         tested_ids = {key for key in links if detector.get_state(key) in tested_states}
