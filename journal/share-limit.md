@@ -14,11 +14,20 @@ The new scheduler was no worse under the attack. It used the attacker's link bet
 | Paced requests, 2.25 | 192 | 165 | 165 | 166 |
 | With `int6` hand-offs, 2.5 | 227 | 182 | 178 | 185 |
 | With them, 2.25 | 226 | 181 | 181 | 184 |
-| **With them, 2** | 222 | 184 | 181 | 183 |
+| With them, 2 | 222 | 184 | 181 | 183 |
+| With the uploads' leading components too, 2 | 225 | 179 | 178 | 180 |
+| **With both, 1.75** | 219 | | 179 | 185 |
+| With both, 1.5 | 210 | | 180 | 182 |
 
 ## Decision
 
 No defence restores the capacity of a worker that leaves, so the run must not depend on it for more than a fifth.
 A tenth of the workers with `r` times the median share hold `r / (9 + r)` of the work: 31% at 4, 22% at 2.5, and 20% at 2.25.
 We first chose 2.5, to spare the clean run, and the test failed again within the hour when the hand-offs became smaller. The arithmetic had said so.
-The limit is now 2, or 18%. It leaves 82%, mostly through a clean run that is 2% slower. The attacker's absence alone leaves 83%.
+A limit of 2 then failed after the next change of a codec. The arithmetic was wrong too: only about six of ten workers contribute, so the attacker held 29%.
+The limit is now 1.75, which leaves 82%, almost wholly through a slower clean run. The margin is small, and one relay a stage cost 1.7 points at a limit of 2.
+
+## After a strike
+
+A model reviewer let the three fastest of 30 workers take one strike each and then behave. Their large shares needed ten auditors in place of four for 10,000 attempts,
+and 76% of the goodput remained while audits were the limit. With such a worker's share limited to the median, 82% remain, on the same seed.

@@ -104,6 +104,16 @@ def test_selection_does_not_rely_on_the_share_limit_of_one_worker_in_ten():
     assert sum(link.max_share_size for link in pool.selection.links.values()) >= microbatch_count
 
 
+def test_share_of_a_worker_with_a_strike_is_at_most_the_median():
+    pool = OpenPool(worker_count=5)
+    pool.add_strike(0)
+    pool.capacity.compute_capacities = lambda _: {0: 1.5, 1: 1.5, 2: 1.0, 3: 1.0, 4: 1.0}
+    tasks = mock.Mock(pool=pool, attempt=AttemptId(1, 0, 0))
+    tasks.host.random = random.Random(0)
+    Shares(tasks, pool.begin_attempt())
+    assert pool.links[0].share_size == pool.links[2].share_size < pool.links[1].share_size
+
+
 def test_worker_that_lowers_its_limit_gets_a_failure_only_if_a_microbatch_has_no_room():
     pool = OpenPool(worker_count=3)
     for link in pool.links.values():

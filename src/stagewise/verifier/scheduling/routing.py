@@ -11,8 +11,8 @@ import statistics
 from collections.abc import Container, Mapping
 
 # No worker's expected share exceeds this multiple of the median share, however fast its link is.
-# A tenth of the workers thus holds under a fifth of the work: journal/share-limit.md.
-MAX_SHARE_RATIO = 2.0
+# It bounds the goodput that the run loses with its fastest workers: journal/share-limit.md.
+MAX_SHARE_RATIO = 1.75
 # Nor is it less than this multiple, so that the worker's speed is measured again.
 MIN_SHARE_RATIO = 0.1
 # A worker whose uplink is within this factor of the slowest selected one is selected too.
