@@ -65,6 +65,7 @@ Wrong uploads committed by 3 attackers of 3 from step 0, without audits, summed 
 
 The largest finite honest ratio was 4.7 in 1,770 uploads of 24 `extreme` configurations, and 2.9 on SmolLM2. All these runs had a backward factor of 4.
 In one of those configurations, of hidden size 16, the updates did drown, and honest uploads were outliers.
+Degenerate runs at a learning rate of 30 later gave honest ratios of 7.2 to 9.0, and one false violation. The factor is now 16, and the table was not measured again.
 A hostile neighbour might use the new rule: huge cancelling gradients outside the secret channels of a wide first stage are untested.
 
 With the final factors, `small_stages.py` without audits committed 9 wrong uploads in 4 of the 40 runs of 3 attackers from step 0, three of them constant.

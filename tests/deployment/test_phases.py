@@ -61,7 +61,7 @@ def test_running_workers_follow_through_two_phases_and_an_evicted_one_stays_out(
         machines.wait_for_more_steps(1)
         invoke_command("evict", get_workers(status)["third"]["worker_id"], first)
         with monkeypatch.context() as patch:
-            patch.setattr(succession, "create_inheritance", fail_like_a_kill)
+            patch.setattr(inheritance, "create_inheritance", fail_like_a_kill)
             invoke_command("init", second, *options, expected_status=9)
         with monkeypatch.context() as patch:
             struck = {get_workers(status)["second"]["worker_id"]: add_strike(WorkerRecord(), 1)}

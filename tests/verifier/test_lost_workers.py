@@ -61,12 +61,15 @@ def test_peers_repeat_an_upload_that_no_auditor_holds(monkeypatch):
 
 def test_p1_wrong_bytes_of_an_auditor_give_it_a_strike_and_are_not_used(monkeypatch):
     def send_zeros(uploads, request, checks_digest):
-        return WeightGradient(memoryview(bytes(len(fetch_upload(uploads, request, False).payload))))
+        if size := len(fetch_upload(uploads, request, False).payload):
+            senders.add(uploads)
+        return WeightGradient(memoryview(bytes(size)))
 
-    fetch_upload = AuditedUploads.fetch_upload
+    fetch_upload, senders = AuditedUploads.fetch_upload, set()
     monkeypatch.setattr(AuditedUploads, "fetch_upload", send_zeros)
     requests, strike_counts = run_with_failure(monkeypatch, is_fetch)
-    assert count_uploaded_microbatches(requests) > 24 and strike_counts == {1: 2}
+    assert count_uploaded_microbatches(requests) > 24
+    assert len(senders) >= 2 and strike_counts == {1: len(senders)}
 
 
 @pytest.mark.parametrize("finished_count", [1, 2])

@@ -43,8 +43,8 @@ DAMPED_DEVIATION = 0.4
 """Replaces `VIOLATION_DEVIATION` if a tiny token's gradient is damped. Honest slopes reach 1.3."""
 MAX_RELATIVE_RESIDUAL = 0.25
 """A larger `SlopeFit.relative_residual` is a violation, unless a gradient is damped."""
-HONEST_NOISE_RATIO = 8.0
-"""The part of a residual that the noise may explain. Honest uploads have reached 4.7."""
+HONEST_NOISE_RATIO = 16.0
+"""The part of a residual that the noise may explain. Honest uploads have reached 9."""
 SIGNIFICANT_ERROR_MULTIPLE = 2.0
 """Replaces `ERROR_MULTIPLE` for `Flag.is_significant`."""
 MAX_CONFIRMED_ERROR, MAX_NOISE_RATIO = 0.2, 4.0
