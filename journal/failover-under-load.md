@@ -8,6 +8,7 @@ It counts the step times that the next commits have lost, with the timeout. Time
 |---|--:|--:|--:|
 | 4 stages of 5 workers, before | 7.2 | 33, 5.8 | 28, 3.0 |
 | 16 stages of 30 workers at an eighth of the speed, with the first change | 11.0 | 100, 8.1 | 35, 2.1 |
+| 4 stages of 5 workers, with all three changes | 8.1 | 41, 2.6 | 28, 1.8 |
 
 A new leader already met the target. A verifier had three further costs.
 
@@ -18,4 +19,4 @@ A new leader already met the target. A verifier had three further costs.
    The first log after a snapshot names no base, so a failover in that one step still needs the download.
 3. **The refused attempts finished their audits one after another**, each with a timeout of one flow. Those with a failed flow now do so concurrently. Its gain was not measured alone.
 
-The small run hid the second cost, and I expected the first change to suffice.
+**The full shape has not run with all three.** The small run hid the second cost, and I expected the first change to suffice.

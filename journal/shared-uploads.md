@@ -67,6 +67,18 @@ The choice now includes that slowness. Seconds for a step in virtual time, with 
 | 0.12 s | 0.70 | 0.57 |
 | 0.25 s | 0.86 | 0.58 |
 
+## Real runs
+
+The full shape with 48 attackers on 32 Zen 3 cores, one run each. `MAX_SHARE_RATIO` has since fallen to 1.75, which has no such run.
+The first row had saturated processors, so its difference from the second is not the gain of shared uploads alone.
+
+| Commit, `MAX_SHARE_RATIO` | Speed, seed | Timed steps | Step | Flow | Reduce | Prepare | Upload bits |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Before shared uploads, 4 | 1/8, 0 | 12 | 11.32 | 27.4 | 13.0 | 2.7 | 1.25 |
+| With them, 2.5 | 1/16, 0 | 12 | 9.36 | 24.2 | 12.2 | 1.6 | 1.24 |
+| 1b15962d, 2 | 1/16, 1 | 8 | 9.82 | 24.0 | 13.2 | 1.5 | 1.32 |
+| 1b15962d, 2 | 1/16, 2 | 8 | 9.55 | 21.8 | 11.2 | 1.6 | 1.34 |
+
 ## Disturbances in virtual time
 
 | `MAX_SHARE_RATIO`, timed steps | Run | Step | Attempt | Longest attempt | Late workers |
@@ -77,6 +89,7 @@ The choice now includes that slowness. Seconds for a step in virtual time, with 
 | 2, 17 to 32 | Quiet | 10.09 | 40.5 | 42.4 | 0 |
 | | The same tenth, now mostly in backoff | 11.18 | 43.7 | 51.2 | 3 |
 | 2, 9 to 16 | `audit_fraction = 0`, with all 480 workers | 9.92 | 38.2 | 40.4 | 0 |
+| | Fibre and DSL | 15.47 | 60.6 | 92.4 | 0 |
 
 With restarts, the longest attempt is 1.06 times the mean, so late tasks are still not duplicated. Eight attempts are too few for a 99th percentile.
 
