@@ -183,20 +183,20 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 
 ## Step time, scheduling and transport
 
+- [Large files bypass the page cache](direct-io.md)
 - [Stalls, disk space, settings, transfers and takeovers at real size](large-state-beside-steps.md)
 - [Completing a lost worker's share](lost-workers.md)
 - [One dead name stalled the whole run](name-resolution.md)
-- [Auditors send parts of the uploads](shared-uploads.md)
-- [What a failover costs under load](failover-under-load.md)
 - [Paced requests, the draw, and equal uplink time](paced-requests.md)
 - [A 7B verifier with hash audits: the benchmark, and where a step goes](real-size-with-hash-audits.md)
 - [Real-size traffic under TCP with packet loss](real-tcp.md)
 - [A 7B stage with real CPU workers](real-workers-at-7b.md)
 - [Relays](relays.md)
 - [The limit on one worker's share](share-limit.md)
+- [Auditors send parts of the uploads](shared-uploads.md)
 - [The step time with hash audits](step-time-with-hash-audits.md)
 - [TLS outside the event loop](tls-threads.md)
-- [The whole `7b` preset on separate machines](whole-7b-model.md)
+- [A 7B verifier's step on 16 cores](verifier-step.md)
 
 Up to release 0.5.0:
 
@@ -234,7 +234,9 @@ Superseded by [One state machine for workers](worker-states.md):
 ## Training, models and compression
 
 - [Conversations: two flags in the labels](chat-data.md)
+- [Uploads carry a leading component](leading-components.md)
 - [The gap to dense Muon](loss-gap.md)
+- [Narrow stage boundaries](narrow-boundaries.md)
 - [Hand-offs of 6 bits](narrow-hand-offs.md)
 - [Qwen2.5 and Qwen3 without new kernels](qwen.md)
 - [Muon with one rational function](rational-muon.md)
@@ -262,8 +264,8 @@ Superseded by [Muon with one rational function](rational-muon.md):
 
 ## Data and the held-out loss
 
-- [Two kinds of stored runs lost something in the upgrade](released-data-was-not-read-whole.md)
 - [The held-out part is selected by content](held-out-split-by-content.md)
+- [Two kinds of stored runs lost something in the upgrade](released-data-was-not-read-whole.md)
 
 Up to release 0.5.0:
 
@@ -307,6 +309,7 @@ Up to release 0.5.0:
 ## Ledger, storage and failover
 
 - [Blobs are deleted only after a successor is verified](blobs-wait-for-a-successor.md)
+- [What a failover costs under load](failover-under-load.md)
 - [Restarted disks need evidence from outside](restarts-need-outside-evidence.md)
 
 Up to release 0.5.0:
@@ -367,6 +370,9 @@ Up to release 0.5.0:
 
 ## Backups, restores, rollbacks and exports
 
+- [Backups and exports in object stores](object-stores.md)
+- [Pinned steps](pinned-steps.md)
+
 Up to release 0.5.0:
 
 - [A backup's run file had wrong relative paths](backup-breaks-relative-paths.md)
@@ -414,9 +420,10 @@ Superseded by [Hash audits](hash-audits.md):
 ## Commands, settings and deployment
 
 - [Each node has only its own key](credentials.md)
-- [Phases with the same workers](phases.md)
-- [Removing verifiers](removing-verifiers.md)
 - [Invitations in the ledger](invitations-in-the-ledger.md)
+- [Phases with the same workers](phases.md)
+- [`stagewise plan`](planning.md)
+- [Removing verifiers](removing-verifiers.md)
 - [A new key outdated every run file's history](settings-history-across-releases.md)
 
 Up to release 0.5.0:
@@ -467,6 +474,7 @@ Up to release 0.5.0:
 
 - [A changed `--name` was ignored](changed-worker-name.md)
 - [A worker's memory, without a choice of stage](guests.md)
+- [A returning worker waited at a verifier with a broken disk](join-waited-at-a-broken-verifier.md)
 - [A worker on its owner's terms](volunteer-limits.md)
 
 Up to release 0.5.0:
@@ -484,6 +492,7 @@ Up to release 0.5.0:
 - [Adversaries and checks under hash audits](adversaries-under-hash-audits.md)
 - [Checks that became weaker with hash audits](checks-weakened-by-hash-audits.md)
 - [Comparing a run's weights with one process](equivalence-test.md)
+- [The whole `7b` preset on separate machines](whole-7b-model.md)
 
 Up to release 0.5.0:
 

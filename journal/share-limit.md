@@ -27,6 +27,8 @@ We first chose 2.5, to spare the clean run, and the test failed again within the
 A limit of 2 then failed after the next change of a codec. The arithmetic was wrong too: only about six of ten workers contribute, so the attacker held 29%.
 The limit is now 1.75, which leaves 82%, almost wholly through a slower clean run. The margin is small, and one relay a stage cost 1.7 points at a limit of 2.
 
+On `home` in virtual time, seed 0, an attempt takes 40.9 s with 1.75 and 39.7 s with 2, and a step 10.5 and 9.9 s over eight steps. So the promise costs 3 to 6% there.
+
 ## After a strike
 
 A model reviewer let the three fastest of 30 workers take one strike each and then behave. Their large shares needed ten auditors in place of four for 10,000 attempts,
