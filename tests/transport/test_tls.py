@@ -6,6 +6,7 @@ import os
 import random
 import socket
 import ssl
+import sys
 import threading
 import weakref
 
@@ -14,6 +15,7 @@ from cryptography import x509
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Done
+from stagewise.protocol.framing import FrameKind, encode_frame
 from stagewise.protocol.worker import Challenge, Hello, LinkSample, Tensors
 from stagewise.transport.authority import Authority
 from stagewise.transport.link import LinkProfile
@@ -125,6 +127,47 @@ def test_only_a_large_frame_starts_threads_and_they_end_with_the_connection(run_
                 await asyncio.sleep(0.01)
 
     run_with_server(run_test)
+
+
+@pytest.mark.parametrize("uses_threads", [True])
+def test_thread_closes_the_connection_after_an_invalid_record(run_with_server):
+    async def run_test(server):
+        connection = await server.connect(OPERATOR)
+        await connection.call(Tensors([bytes(2**21)]), Tensors)
+        descriptor = connection._stream._transport.get_extra_info("socket").fileno()
+        os.write(descriptor, b"\x17\x03\x03\x00\x20" + bytes(32))
+        async with asyncio.timeout(10):
+            assert "bad record mac" in await server.connections[0].closed
+            await connection.closed
+
+    run_with_server(run_test)
+
+
+@pytest.mark.parametrize("uses_threads", [True])
+def test_thread_reports_the_progress_of_a_slow_frame(run_with_server):
+    async def run_test(server):
+        connection = await server.connect(OPERATOR)
+        frame = encode_frame(FrameKind.NOTIFICATION, 0, Tensors([bytes(2**21)]))
+        async with asyncio.timeout(30):
+            for start in range(0, len(frame) // 2, 1000):
+                connection._stream.write(frame[start : start + 1000])
+                await asyncio.sleep(0.01)
+                if server.connections[0].received_byte_count > 50_000:
+                    return
+        pytest.fail("received_byte_count did not follow the incomplete frame")
+
+    run_with_server(run_test)
+
+
+@pytest.mark.parametrize("uses_threads", [True])
+def test_platform_without_the_kernel_uses_the_event_loop(run_with_server, monkeypatch, caplog):
+    async def run_test(server):
+        connection, message = await server.connect(OPERATOR), Tensors([bytes(2**21)])
+        assert await connection.call(message, Tensors) == message
+
+    monkeypatch.setitem(sys.modules, "stagewise.transport.tls_kernel", None)
+    run_with_server(run_test)
+    assert "TLS runs on the event loop" in caplog.text
 
 
 def test_server_of_another_name_or_run_is_refused(run_with_server):

@@ -30,7 +30,13 @@ from stagewise.transport.link import ClosedTransport, Link, ShapedStream
 from stagewise.transport.peers import parse_address
 from stagewise.transport.resolver import resolve_host
 from stagewise.transport.server_sockets import create_server_sockets
-from stagewise.transport.tls_socket import RECORD_BYTES, FrameProtocol, TlsTransport, run_handshake
+from stagewise.transport.tls_socket import (
+    RECORD_BYTES,
+    FrameProtocol,
+    TlsTransport,
+    load_kernel,
+    run_handshake,
+)
 from stagewise.transport.token_bucket import TokenBucket
 from stagewise.transport.traffic import PROCESS_TRAFFIC
 
@@ -349,6 +355,12 @@ class TlsNetwork:
     ) -> None:
         """With `uses_threads`, a large frame costs the event loop an eighth, and a short one a
         fifth more. See journal/tls-threads.md."""
+        if uses_threads:
+            try:
+                load_kernel()
+            except ImportError as error:
+                logger.warning("TLS runs on the event loop, which is slower: %s", error)
+                uses_threads = False
         self._uses_threads = uses_threads
         self._identity = identity
         self._link = link

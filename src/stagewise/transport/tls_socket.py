@@ -1,14 +1,14 @@
 """An asyncio transport on one TLS socket, whose first large frame gives it a thread.
 
 The event loop's own TLS transport costs about a second of the loop's time for each gigabyte.
-`ssl.SSLSocket` encrypts and calls the kernel without the interpreter lock, and copies nothing in
-Python. A short frame costs less than waking a thread, so a connection starts on the event loop.
-See journal/tls-threads.md.
+The thread runs `tls_kernel`, which moves a whole frame without the interpreter lock and copies
+nothing in Python. A short frame costs less than waking a thread, so a connection starts on the
+event loop. See journal/tls-threads.md.
 """
 
 import asyncio
 import contextlib
-import selectors
+import importlib
 import socket
 import ssl
 import sys
@@ -16,14 +16,20 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from types import ModuleType
 
 MIN_THREADED_BYTES = 128 * 1024
 RECORD_BYTES = 16 * 1024
 WRITE_BYTES = 256 * 1024
 """Encrypted in one call. A send queue shows its progress in such slices."""
 # A thread reports an incomplete frame this often, so that the connection does not look silent.
-_PROGRESS_SECONDS = 0.1
+PROGRESS_SECONDS = 0.1
 _WOULD_BLOCK_ERRORS = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+
+def load_kernel() -> ModuleType:
+    """Import `tls_kernel`, which loads numba. Raises `ImportError` on an unsupported platform."""
+    return importlib.import_module("stagewise.transport.tls_kernel")
 
 
 async def run_handshake(
@@ -80,7 +86,7 @@ class TlsTransport(asyncio.Transport):
     def __init__(self, tls_socket: ssl.SSLSocket, protocol: FrameProtocol) -> None:
         super().__init__({"socket": tls_socket, "ssl_object": tls_socket})
         self._socket, self._descriptor = tls_socket, tls_socket.fileno()
-        self._protocol = protocol
+        self._protocol, self._kernel = protocol, load_kernel()
         self._loop = asyncio.get_running_loop()
         self._queue = deque[memoryview]()
         self._enqueued_size = self._written_size = 0
@@ -168,12 +174,15 @@ class TlsTransport(asyncio.Transport):
         finally:
             if is_corked:
                 self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+        self._advance_queue(queue, size)
+        return True
+
+    def _advance_queue(self, queue: deque[memoryview], size: int) -> None:
         self._written_size += size
         if size < len(queue[0]):
             queue[0] = queue[0][size:]
         else:
             queue.popleft()
-        return True
 
     def _read_records(self, buffer: memoryview) -> int:
         """Return the bytes that were available, or raise `EOFError`."""
@@ -235,8 +244,7 @@ class TlsTransport(asyncio.Transport):
 
     def _wake_thread(self) -> None:
         assert self._wake_socket is not None
-        with contextlib.suppress(OSError):  # It has unread signals, or has ended.
-            self._wake_socket.send(b"\0")
+        self._kernel.send_wake_signal(self._wake_socket)
 
     def _lend_buffer(self) -> None:
         if not (self._is_buffer_lent or self._is_paused or self._closed.done()):
@@ -263,24 +271,17 @@ class TlsTransport(asyncio.Transport):
 
     def _transfer_bytes(self, wake_socket: socket.socket, queue: deque[memoryview]) -> None:
         """Return once the event loop has closed its end of `wake_socket`."""
-        size, report_time = 0, 0.0
-        with selectors.DefaultSelector() as selector:
-            selector.register(wake_socket, selectors.EVENT_READ)
-            while not self._closed.done():
-                has_progress = bool(queue) and self._write_slice(queue)
-                if (buffer := self._buffer) and (count := self._read_records(buffer[size:])):
-                    size, has_progress, now = size + count, True, time.monotonic()
-                    is_partial = size < len(buffer) and self._protocol.is_buffer_in_frame
-                    if not is_partial or now > report_time:
-                        self._buffer = None
-                        self._loop.call_soon_threadsafe(self._accept_buffer, size)
-                        size, report_time = 0, now + _PROGRESS_SECONDS
-                if has_progress:
-                    continue
-                events = selectors.EVENT_READ * bool(buffer) | selectors.EVENT_WRITE * bool(queue)
-                if events:
-                    selector.register(self._descriptor, events)
-                if any(key.fileobj is wake_socket for key, _ in selector.select()):
-                    wake_socket.recv(RECORD_BYTES)
-                if events:
-                    selector.unregister(self._descriptor)
+        size, report_time, empty = 0, 0.0, memoryview(bytearray())
+        while not self._closed.done():
+            outgoing, incoming = queue[0] if queue else empty, (self._buffer or empty)[size:]
+            is_in_frame = self._protocol.is_buffer_in_frame
+            written_size, read_size = self._kernel.transfer_records(
+                self._socket, wake_socket, outgoing, incoming, is_in_frame
+            )
+            if written_size:
+                self._advance_queue(queue, written_size)
+            size, now = size + read_size, time.monotonic()
+            if read_size and (read_size == len(incoming) or not is_in_frame or now > report_time):
+                self._buffer = None
+                self._loop.call_soon_threadsafe(self._accept_buffer, size)
+                size, report_time = 0, now + PROGRESS_SECONDS
