@@ -2,6 +2,7 @@
 
 A 7B verifier moves 11.8 GB a step, which cost its event loop [12.4 CPU seconds](real-size-with-hash-audits.md).
 The target is 2.5 s: half a core at a step of 5 s.
+On more cores, these threads contended for the interpreter lock, so they now run [a kernel](verifier-step.md#the-interpreter-lock).
 
 ## Options
 
