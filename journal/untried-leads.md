@@ -82,3 +82,4 @@ None has a reproduction or a test, and a later fix may cover some.
 - With relays and 1 Gbit/s, [real processes](relays.md#real-processes) had many late workers. Workers that refuse relays [may slow a step](relays.md#open).
 - The first step of a 7B stage reports a stall of the storage while Muon runs. Two of five honest 7B workers on shared cores were late once.
 - One gross attacker on the slowest link lasted 24 attempts at 8 steps in flight, in one of 163 random harness runs.
+- A link sample on a slow uplink holds back the replies to three deltas. The worker then misses one attempt, and its vote, although its downlink is idle.

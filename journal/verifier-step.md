@@ -1,7 +1,9 @@
 # A 7B verifier's step on 16 cores
 
-The target is 5 s with AVX-512, and 10 s with AVX2. It is **missed**: a last stage took 34 s on 16 virtual Zen 3 cores.
-The sum and the optimizer are 10 s of that, and the transport limits the rest. No machine with 16 free AVX-512 cores was available.
+The target is 5 s with AVX-512, and 10 s with AVX2. It is **missed**: a last stage took 34 s on 16 virtual Zen 3 cores, and 21 s on 14 Zen 5 cores.
+
+With [a TLS kernel](#the-interpreter-lock), it took 15 to 21 s and 8.0 s. That kernel is only in the history: `git diff 9057d263 32d0f0f8`.
+It reads a private structure of CPython, and has had neither a review nor a fault test with large frames.
 
 ## Roofline
 
@@ -31,7 +33,56 @@ neighbour's, whose 570 MB log this verifier must download. On idle event loops, 
 A frame needs two or three turns of the event loop, and the log shares those turns with 30 workers. All connections together moved under 0.3 GB/s.
 With AdamW and 30 microbatches, steps still took 7 to 30 s. We suspect the interpreter lock: `SSLSocket.read` takes it for
 each 16 KiB, 200,000 times a step, and each handover between virtual cores wakes a thread. The TLS threads were chosen on two cores.
-Next to try, in this order: uvloop's TLS on 16 cores; a native loop around `SSL_read`; processes of their own for the copies of logs and for uploads.
+
+## The interpreter lock
+
+The suspicion was right. During a flow, the verifier received a constant 0.11 GB/s, or 7,000 records a second, while each replayed node
+used under a fifth of a core. With one thread for each connection, each record hands the lock to another core.
+
+A throwaway server echoed frames of 1.5 MB over 30 connections to three processes, while a task computed for 1 ms after each sleep of 4 ms.
+Each row is one run of 2 s on 14 Zen 5 cores that other jobs also used. GB/s counts both directions.
+
+| Option | GB/s | Process, s/GB | The task's period, ms |
+|---|--:|--:|--:|
+| Threads with `SSLSocket` | 0.37 | 4.0 | 12 |
+| With `sys.setswitchinterval(0.0002)` | 0.37 | 3.8 | 116 |
+| With CUBIC in place of BBR | 0.33 | 3.8 | 14 |
+| With a wake-up that keeps the lock | 0.32 | 4.2 | 10 |
+| With one reading thread at a time | 0.54 | 1.9 | 7 |
+| uvloop's TLS | 0.92 | 1.0 | 191 |
+| A C loop around `SSL_read` | 0.75 | 1.7 | 94 |
+| A C loop around `SSL_read`, `SSL_write` and `poll` | 0.99 | 1.7 | 76 |
+| **The same, with a wake-up that keeps the lock** | 1.05 | 1.6 | 28 |
+
+**Wrong guess:** that handovers wait for the switch interval. A shorter one changes nothing, so the cost is in the number of handovers.
+`ssl.MemoryBIO` was not measured: it also releases the lock for each record.
+
+`transport/tls_kernel.py` is the last row in numba. It reads the `SSL *` from CPython's private `PySSLSocket`, since `ssl` has no call that reads
+several records. `SSL_get_fd` confirmed that offset on CPython 3.12 to 3.14, and the tests ran on 3.11. Other platforms use uvloop's TLS.
+
+The benchmark, with the options above. The Zen 5 runs shared 14 cores with the replayed nodes, and other jobs ran during a part of the first three.
+Old and new did not alternate, and the old Zen 3 row is the earlier run, on another machine of that model.
+
+| Cores | Transport | Steps after the first, s | Median, s | CPU, s | Event loop, s | GB a step |
+|---|---|---|--:|--:|--:|--:|
+| Zen 5 | `SSLSocket` | 25.6, 17.0, 21.4 | 21.4 | 83 | 6.0 | 8.2 |
+| Zen 5 | uvloop | 15.5, 16.7, 17.2 | 16.7 | 65 | 12.0 | 7.5 |
+| Zen 5 | The C prototype | 9.3, 9.8, 11.4 | 9.8 | 59 | 4.6 | 3.3 |
+| Zen 5 | The kernel | 8.1, 8.7, 10.6 | 8.7 | 68 | 2.8 | 6.5 |
+| Zen 5 | The kernel, `--steps 10` | 7.0 to 8.5 | 8.0 | 60 | 2.3 | 6.9 |
+| Zen 3 | `SSLSocket` | 49.4, 33.8, 27.8 | 33.8 | 169 | 13.1 | 8.2 |
+| Zen 3 | The kernel, `--steps 6` | 14.7, 28.4, 26.7, 21.3, 20.9 | 21.3 | 163 | 4.5 | 7.5 |
+| Zen 3 | The same | 14.4, 12.6, 14.9, 15.9, 21.3 | 14.9 | 142 | 3.8 | 7.0 |
+| Zen 3 | The same | 14.1, 15.7, 17.8, 18.7, 18.3 | 17.8 | 151 | 4.0 | 7.0 |
+
+- The flows run ahead during the first step, so the next ones can move fewer bytes, as the prototype's did. The longer runs are more reliable.
+- The old runs sent more, too: on Zen 5 they audited about 1,216 microbatches a step, and all others 1,024.
+  The Zen 3 runs with the kernel had 28 or 29 contributors, not 30. We did not find the cause of either.
+- In the slowest Zen 3 run with the kernel, the virtual cores waited 253 s for the host's, against 41 and 54 s in the others.
+- On Zen 3, the sum and the optimizer now take 11 to 14 s of a step, and the store 3 s. They run in sequence, so the transport cannot reach the target alone.
+- On Zen 5, they take 4.9 s and the store 1.8 s.
+- `stagewise plan` still assumes the earlier 0.3 GB/s. These runs averaged 0.3 to 0.4 GB/s on Zen 3 and 0.9 on Zen 5, which are lower bounds.
+- Untried: threads that parse frame headers, and processes of their own for the copies of logs and for uploads.
 
 ## Changes
 
