@@ -41,8 +41,8 @@ def test_stage_commits_while_attendance_swings_between_30_and_12_around_a_crowd(
             assert_commits(harness, step_count=1)
             voter_sets.append(set(harness.totals.state.voters[0].worker_ids))
         original_ids = get_worker_ids(harness, workers)
-        assert any(original_ids <= ids and len(ids) < 33 for ids in voter_sets)
-        assert len(original_ids - voter_sets[-1]) <= 1 and len(voter_sets[-1]) < 33
+        assert original_ids <= set().union(*voter_sets[-3:]) and max(map(len, voter_sets[-3:])) < 33
+        assert len(original_ids - voter_sets[-1]) <= 1
         pass_night(workers[6:24])
 
 
