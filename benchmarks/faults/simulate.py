@@ -29,6 +29,7 @@ from stagewise.testing.simulator.operations_scenarios import (
 from stagewise.testing.simulator.pin_scenario import PinSimulation
 from stagewise.testing.simulator.relay_scenarios import RelayLossSimulation, RelaySimulation
 from stagewise.testing.simulator.simulation import Simulation
+from stagewise.testing.simulator.upload_scenario import SharedUploadSimulation
 
 SCENARIOS = {
     "mixed": Simulation,
@@ -41,6 +42,7 @@ SCENARIOS = {
     "tight-disks": TightDiskSimulation,
     "relays": RelaySimulation,
     "relay-loss": RelayLossSimulation,
+    "shared-uploads": SharedUploadSimulation,
     "restore": RestoreSimulation,
     "pins": PinSimulation,
     "removal": RemovalSimulation,
