@@ -30,11 +30,8 @@ def measure_bottleneck(worker_link=None, verifier_link=None):
         ("worker_uplink", {"worker_link": LinkProfile(1e5, 1e9, 0.02)}),
         ("worker_downlink", {"worker_link": LinkProfile(1e9, 1e5, 0.02)}),
         ("verifier_throughput", {"verifier_link": LinkProfile(1e6, 1e9)}),
-        pytest.param(
-            "verifier_throughput",
-            {"verifier_link": LinkProfile(2e5, 1e9)},
-            marks=pytest.mark.xfail(strict=True, reason="its utilization is estimated as 18%"),
-        ),
+        # Most attempts are refused, because keepalives wait behind the payloads.
+        ("verifier_throughput", {"verifier_link": LinkProfile(2e5, 1e9)}),
     ],
 )
 def test_slow_link_is_the_bottleneck(resource, links):

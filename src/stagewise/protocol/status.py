@@ -69,7 +69,7 @@ class WorkerStatus(msgspec.Struct, frozen=True):
 
 
 class StageUsage(msgspec.Struct, frozen=True):
-    """A verifier's estimates for one recent attempt."""
+    """A verifier's estimates for one recent step."""
 
     busy_seconds: dict[ResourceName, float]
     """For a resource of the workers, that of the busiest one."""

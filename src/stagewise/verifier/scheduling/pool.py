@@ -139,7 +139,6 @@ class WorkerPool:
         if self.flow_seconds:
             self.selector.flow_times.append(self.flow_seconds)
         self._attempts.remove(active)
-        self.meter.end_attempt()
         active.links.clear()
 
     def update_typical_overheads(self) -> None:

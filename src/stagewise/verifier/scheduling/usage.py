@@ -1,4 +1,4 @@
-"""Measures for how long each resource of a stage is busy in one attempt. For display only."""
+"""Measures for how long each resource of a stage is busy in one step. For display only."""
 
 import asyncio
 import math
@@ -10,7 +10,7 @@ from stagewise.verifier.scheduling.link import Request, WorkerLink
 from stagewise.verifier.scheduling.pacing import Load, sum_loads
 from stagewise.verifier.scheduling.timing import RequestKind
 
-PERIOD_ATTEMPT_COUNT = 4
+PERIOD_STEP_COUNT = 4
 AUDIT_KINDS = (RequestKind.AUDIT, RequestKind.UPLOAD_AUDIT)
 
 
@@ -40,26 +40,28 @@ class UsageMeter:
         self._loads[link.worker_id] = sum_loads([self._loads[link.worker_id], load])
         self._waits[link.worker_id] += max(0.0, min(service_seconds, seconds) - sum(load))
 
-    def end_attempt(self) -> None:
-        self._attempt_count += 1
-        if self._attempt_count < PERIOD_ATTEMPT_COUNT or not (loads := self._loads.values()):
+    def record_step(self, optimizer_seconds: float) -> None:
+        """The work of refused attempts counts toward the next step, as their time does."""
+        self._optimizer_seconds += optimizer_seconds
+        self._step_count += 1
+        if self._step_count < PERIOD_STEP_COUNT or not (loads := self._loads.values()):
             return
         totals: dict[ResourceName, float] = {
             "worker_uplink": max(load.uplink for load in loads),
             "worker_downlink": max(load.downlink for load in loads),
             "worker_device": max(load.device for load in loads),
             "verifier_throughput": statistics.median(self._waits.values()),
-            "optimizer": self.optimizer_seconds,
+            "optimizer": self._optimizer_seconds,
         }
         self.usage = StageUsage(
-            {name: seconds / self._attempt_count for name, seconds in totals.items()},
+            {name: seconds / self._step_count for name, seconds in totals.items()},
             self._byte_counts[True] / max(1, self._byte_counts.total()),
             self._pass_counts[True] / max(1, self._pass_counts.total()),
         )
         self._start_period()
 
     def _start_period(self) -> None:
-        self._attempt_count, self.optimizer_seconds = 0, 0.0
+        self._step_count, self._optimizer_seconds = 0, 0.0
         self._loads = defaultdict[int, Load](Load)
         self._waits = defaultdict[int, float](float)
         """By worker ID, the time that neither its own resources nor its round trip explain."""
