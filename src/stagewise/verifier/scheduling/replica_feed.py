@@ -218,7 +218,9 @@ class ReplicaFeed:
                 return False
         if await replies[-1] is None:
             return False
-        if not is_limited:  # Otherwise the deltas that follow measure the link.
+        # The worker chooses `start`, and the rate of a few bytes would extend all its deadlines.
+        is_sample = replica.size - start >= min(replica.size, CHUNK_SIZE)
+        if is_sample and not is_limited:  # Otherwise the deltas that follow measure the link.
             link.timing.record_download(replica.size - start, start_time)
         link.replica_hashes = [replica.replica_hash]
         return True
