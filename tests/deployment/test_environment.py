@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from stagewise.config import ModelConfig
 from stagewise.deployment.run_directory import RunDirectory
@@ -68,3 +69,11 @@ def test_ledger_in_a_read_only_directory_is_readable():
         Path(directory).chmod(0o555)
         command = [sys.executable, "-c", UNPRIVILEGED_READER, directory]
         assert subprocess.check_output(command, text=True) == "archived\n"
+
+
+def test_command_that_has_imported_triton_exits_without_a_report_of_leaks():
+    """`transformers` imports it if it is installed."""
+    pytest.importorskip("triton")
+    script = "import triton; from stagewise.cli.main import main; main()"
+    result = subprocess.run([sys.executable, "-c", script, "--version"], capture_output=True)
+    assert (result.returncode, result.stderr) == (0, b"")

@@ -57,8 +57,7 @@ class LazyGroup(click.Group):
     def main(self, args: Sequence[str] | None = None, *others: Any, **options: Any) -> Any:
         if args is None:
             _restart_in_utf8_mode_if_ascii()
-            # Collecting every module at exit would take a fifth of the time of `status`.
-            atexit.register(gc.freeze)
+            atexit.register(_skip_final_collection)
         return super().main(args, *others, **options)
 
     def list_commands(self, ctx: click.Context) -> list[str]:
@@ -95,6 +94,12 @@ class LazyGroup(click.Group):
 
 def _get_first_error(error: Exception) -> Exception:
     return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
+
+
+def _skip_final_collection() -> None:
+    """Collecting every module at exit would take a fifth of the time of `status`."""
+    if "triton" not in sys.modules:  # Its bindings report each uncollected object as a leak.
+        gc.freeze()
 
 
 def _restart_in_utf8_mode_if_ascii() -> None:
