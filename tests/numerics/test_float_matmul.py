@@ -5,17 +5,15 @@ from stagewise.numerics.float_matmul import (
     PANEL_WIDTH,
     allocate_padded,
     copy_columns,
-    copy_transposed,
     multiply_panel,
 )
 
 
 @pytest.mark.parametrize("is_left_transposed", [False, True])
-@pytest.mark.parametrize("is_right_transposed", [False, True])
 @pytest.mark.parametrize(
     "shape", [(1, 1, 1), (5, 17, 8), (13, 37, 47), (16, 32, 64), (101, 1030, 37)]
 )
-def test_product_writes_only_its_output(shape, is_left_transposed, is_right_transposed):
+def test_product_writes_only_its_output(shape, is_left_transposed):
     row_count, depth, column_count = shape
     generator = np.random.default_rng(0)
     left = generator.standard_normal((row_count, depth), np.float32)
@@ -26,10 +24,7 @@ def test_product_writes_only_its_output(shape, is_left_transposed, is_right_tran
         allocate_padded(depth, PANEL_WIDTH),
     )
     for column in range(0, column_count, PANEL_WIDTH):
-        if is_right_transposed:
-            copy_transposed(panel, right.T.copy(), column)
-        else:
-            copy_columns(panel, right, column)
+        copy_columns(panel, right, column)
         multiply_panel(padded[:row_count], factors, panel, column, 0, 0, depth, True)
     np.testing.assert_allclose(
         padded[:row_count], 1 + left @ right, atol=1e-4 * max(1, depth / 256)

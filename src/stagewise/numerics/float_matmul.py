@@ -1,7 +1,7 @@
 """Single-threaded products of small float32 matrices, for use inside other kernels.
 
 On such matrices MKL and OpenBLAS spend a third of their time on copies, and neither uses AVX-512
-on AMD processors. Here only the right operand is copied, if it must be transposed or padded.
+on AMD processors. Here only the right operand is copied, if it must be converted or padded.
 """
 
 from typing import Any
@@ -21,7 +21,6 @@ from stagewise.numerics.vectors import (
     emit_broadcast,
     emit_load,
     emit_store,
-    emit_transposition,
     load_vector,
     store_vector,
 )
@@ -99,30 +98,6 @@ def _store_whole_tile(
     return types.none(output, types.intp, types.intp, tile, types.boolean), emit
 
 
-@define_intrinsic
-def _transpose_block(_: Any, target: Any, source: Any, row: Any, column: Any, offset: Any) -> Any:
-    """Copy the 16 x 16 block at `source[row, column]` to `target[column, offset]`, transposed."""
-
-    def emit(context: Any, builder: ir.IRBuilder, _: Any, arguments: Any) -> ir.Value:
-        target_value, source_value, row, column, offset = arguments
-        shape = context.make_array(source)(context, builder, source_value).shape
-        row_count, column_count = cgutils.unpack_tuple(builder, shape)
-        count = builder.sub(column_count, column)
-        vectors = [
-            emit_load(
-                builder, emit_address(context, builder, source, source_value, index, column), count
-            )
-            for index in _emit_row_indices(builder, row, row_count, LANE_COUNT)
-        ]
-        for index, vector in enumerate(emit_transposition(builder, vectors)):
-            target_row = builder.add(column, column.type(index))
-            address = emit_address(context, builder, target, target_value, target_row, offset)
-            emit_store(builder, address, count.type(LANE_COUNT), vector)
-        return context.get_dummy_value()
-
-    return types.none(target, source, *[types.intp] * 3), emit
-
-
 @compile_kernel()
 def allocate_padded(row_count: int, column_count: int) -> np.ndarray:
     """Return aligned float32 zeros, with both dimensions rounded up to whole vectors."""
@@ -131,14 +106,6 @@ def allocate_padded(row_count: int, column_count: int) -> np.ndarray:
     buffer = np.zeros(size + LANE_COUNT, np.float32)
     start = -np.intp(buffer.ctypes.data) % _CACHE_LINE_BYTES // buffer.itemsize
     return buffer[start : start + size].reshape(shape)
-
-
-@compile_kernel()
-def copy_transposed(target: np.ndarray, source: np.ndarray, first_row: int) -> None:
-    """Fill the columns of the padded `target` with the rows of `source` from `first_row` on."""
-    for offset in range(0, target.shape[1], LANE_COUNT):
-        for column in range(0, source.shape[1], LANE_COUNT):
-            _transpose_block(target, source, first_row + offset, column, offset)
 
 
 @compile_kernel()
