@@ -81,7 +81,7 @@ def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], li
     if not selected:
         raise DataError(
             f"{path} has no {', '.join(FORMATS_BY_SUFFIX)} files. To read other files as text, "
-            f"give a pattern such as '{path}/**/*{files[0].suffix}'."
+            f"give a pattern such as '{Path(path, '**', '*' + files[0].suffix)}'."
         )
     return selected, sorted(set(files) - set(selected))
 
