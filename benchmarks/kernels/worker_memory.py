@@ -124,7 +124,7 @@ def measure_peaks(options: argparse.Namespace, stack: contextlib.ExitStack) -> d
     stack.enter_context(mock.patch.object(step, "create_weight_requests", create_weight_requests))
     stack.enter_context(mock.patch.object(step, "SHARE_SIZES", (options.share_size,) * 2))
     stack.enter_context(mock.patch("stagewise.worker.replicas.ReplicaStore._compare_hashes"))
-    steps = step.create_steps(codecs := StageCodecs(layout, config.compression))
+    steps = step.create_steps(codecs := StageCodecs(layout, config.compression), "int2")
     if options.self_test:
         create_tested_executor(layout, "cpu")
     if is_traced:

@@ -42,6 +42,7 @@ def main() -> None:
     parser.add_argument("--stages", type=int, nargs="+", default=[1, 15], help="For `step`.")
     parser.add_argument("--spare-gb", type=float, nargs="+", default=[0, 8], help="For `step`.")
     parser.add_argument("--strikes", type=int, choices=(0, 1), default=0, help="For `step`.")
+    parser.add_argument("--upload-codec", default="int2", help="For `step`.")
     parser.add_argument("--steps", type=int, default=50, help="Of each GPU worker in `cluster`.")
     parser.add_argument("--timeout", type=float, default=400.0, help="Of `cluster`, in seconds.")
     options = parser.parse_args()

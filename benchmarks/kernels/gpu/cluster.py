@@ -66,7 +66,7 @@ def train_cluster(options: argparse.Namespace) -> Iterator[dict]:
     commits = [record for record in records if isinstance(record, Commit)]
     workers = [worker for worker in status.workers if worker.name.startswith(NAME_PREFIX)]
     failures = {
-        "strike_count": sum(len(item.worker_ids) for item in records if isinstance(item, Strikes)),
+        "strike_count": sum(len(item.records) for item in records if isinstance(item, Strikes)),
         "eviction_count": sum(worker.evidence is not None for worker in status.workers),
         "exit_count": exit_count,
     }

@@ -40,7 +40,7 @@ def create_weight_requests(codecs: StageCodecs) -> list:
     return requests
 
 
-def create_steps(codecs: StageCodecs) -> list[list[Message]]:
+def create_steps(codecs: StageCodecs, upload_codec: str) -> list[list[Message]]:
     """Return each step's requests. An attempt's backward passes and audits are in later steps."""
     layout, model = codecs.layout, codecs.layout.model
     hidden, _, gradient = draw_operands(create_layout(model, 1), 1, torch.device("cpu"))
@@ -51,7 +51,8 @@ def create_steps(codecs: StageCodecs) -> list[list[Message]]:
     steps: list[list[Message]] = [[] for _ in range(STEP_COUNT + OPEN_ATTEMPT_COUNT)]
     for number, version in enumerate(create_weight_requests(codecs)):
         attempt, keys = AttemptId(1, number, number), list(range(SHARE_SIZES[number % 2]))
-        task, upload_format = (attempt, version.replica_hash), messages.UploadFormat("int1", number)
+        task = attempt, version.replica_hash
+        upload_format = messages.UploadFormat(upload_codec, number)
         forward, _, backward, final = steps[number : number + OPEN_ATTEMPT_COUNT]
         oldest_number = number + 1 - OPEN_ATTEMPT_COUNT
         forward.insert(0, version)
@@ -93,7 +94,7 @@ def measure_stage(options: argparse.Namespace, stage_index: int) -> Iterator[dic
     config, device = load_config(preset="7b", overrides=options.set), options.device
     layout = create_layout(config.model, stage_index)
     executor, required_bytes = StageExecutor(layout, device), estimate_device_bytes(layout)
-    steps = create_steps(StageCodecs(layout, config.compression))
+    steps = create_steps(StageCodecs(layout, config.compression), options.upload_codec)
     steps[0].insert(0, messages.StrikeNotice(options.strikes, "a benchmark"))
     for spare_bytes in (int(1e9 * size) for size in options.spare_gb):
         engine = Engine(
