@@ -6,6 +6,7 @@ import os
 import random
 import socket
 import ssl
+import sys
 import threading
 import weakref
 
@@ -14,12 +15,18 @@ from cryptography import x509
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Done
+from stagewise.protocol.framing import FrameKind, encode_frame
 from stagewise.protocol.worker import Challenge, Hello, LinkSample, Tensors
 from stagewise.transport.authority import Authority
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import Peers, parse_address
 from stagewise.transport.system import create_host, run_event_loop
-from stagewise.transport.tls import _SO_MAX_PACING_RATE, TlsNetwork, create_tls_context
+from stagewise.transport.tls import (
+    _SO_MAX_PACING_RATE,
+    MIN_THREADED_FRAME_BYTES,
+    TlsNetwork,
+    create_tls_context,
+)
 
 AUTHORITY = Authority.create(bytes(32))
 OPERATOR = AUTHORITY.issue_credentials("operator")
@@ -31,10 +38,10 @@ class EchoServer:
 
     def __init__(self, uses_threads):
         self.connections = []
-        self.uses_threads = uses_threads
+        self.frame_size = MIN_THREADED_FRAME_BYTES * uses_threads
 
     async def start(self, address="127.0.0.1:0"):
-        network = TlsNetwork(AUTHORITY.issue_credentials("verifier-0"), None, self.uses_threads)
+        network = TlsNetwork(AUTHORITY.issue_credentials("verifier-0"), None, self.frame_size)
         self.listener = await network.listen(address, self.accept_connection)
 
     def accept_connection(self, connection):
@@ -43,7 +50,7 @@ class EchoServer:
         connection.handler = lambda message: name if isinstance(message, Hello) else message
 
     async def connect(self, identity=OPERATOR.authority_certificate, name="verifier-0"):
-        return await TlsNetwork(identity, None, self.uses_threads).connect(
+        return await TlsNetwork(identity, None, self.frame_size).connect(
             self.listener.address, name
         )
 
@@ -125,6 +132,47 @@ def test_only_a_large_frame_starts_threads_and_they_end_with_the_connection(run_
                 await asyncio.sleep(0.01)
 
     run_with_server(run_test)
+
+
+@pytest.mark.parametrize("uses_threads", [True])
+def test_thread_closes_the_connection_after_an_invalid_record(run_with_server):
+    async def run_test(server):
+        connection = await server.connect(OPERATOR)
+        await connection.call(Tensors([bytes(2**21)]), Tensors)
+        descriptor = connection._stream._transport.get_extra_info("socket").fileno()
+        os.write(descriptor, b"\x17\x03\x03\x00\x20" + bytes(32))
+        async with asyncio.timeout(10):
+            assert "bad record mac" in await server.connections[0].closed
+            await connection.closed
+
+    run_with_server(run_test)
+
+
+@pytest.mark.parametrize("uses_threads", [True])
+def test_thread_reports_the_progress_of_a_slow_frame(run_with_server):
+    async def run_test(server):
+        connection = await server.connect(OPERATOR)
+        frame = encode_frame(FrameKind.NOTIFICATION, 0, Tensors([bytes(2**21)]))
+        async with asyncio.timeout(30):
+            for start in range(0, len(frame) // 2, 1000):
+                connection._stream.write(frame[start : start + 1000])
+                await asyncio.sleep(0.01)
+                if server.connections[0].received_byte_count > 50_000:
+                    return
+        pytest.fail("received_byte_count did not follow the incomplete frame")
+
+    run_with_server(run_test)
+
+
+@pytest.mark.parametrize("uses_threads", [True])
+def test_platform_without_the_kernel_uses_the_event_loop(run_with_server, monkeypatch, caplog):
+    async def run_test(server):
+        connection, message = await server.connect(OPERATOR), Tensors([bytes(2**21)])
+        assert await connection.call(message, Tensors) == message
+
+    monkeypatch.setitem(sys.modules, "stagewise.transport.tls_socket", None)
+    run_with_server(run_test)
+    assert "TLS runs on the event loop" in caplog.text
 
 
 def test_server_of_another_name_or_run_is_refused(run_with_server):
@@ -343,9 +391,10 @@ def test_key_loads_without_a_usable_temporary_directory(monkeypatch, tmp_path):
 def test_only_workers_accept_a_later_generation_and_nobody_an_earlier_one(uses_threads):
     rotated = AUTHORITY.rotate_secret()
     latest = rotated.create_next_phase()
+    frame_size = MIN_THREADED_FRAME_BYTES * uses_threads
 
     async def connect(client, server_authority):
-        server = TlsNetwork(server_authority.issue_credentials("verifier-0"), None, uses_threads)
+        server = TlsNetwork(server_authority.issue_credentials("verifier-0"), None, frame_size)
         listener = await server.listen("127.0.0.1:0", EchoServer(uses_threads).accept_connection)
         try:
             connection = await client.connect(listener.address, "verifier-0")
@@ -355,8 +404,8 @@ def test_only_workers_accept_a_later_generation_and_nobody_an_earlier_one(uses_t
             await asyncio.sleep(0.05)
 
     async def run_test():
-        worker = TlsNetwork(AUTHORITY.certificate, None, uses_threads)
-        operator = TlsNetwork(rotated.issue_credentials("operator"), None, uses_threads)
+        worker = TlsNetwork(AUTHORITY.certificate, None, frame_size)
+        operator = TlsNetwork(rotated.issue_credentials("operator"), None, frame_size)
         assert await connect(worker, latest) == b"None"
         assert await connect(operator, rotated) == b"operator"
         worker.trust_authority(rotated.certificate)

@@ -18,7 +18,6 @@ from stagewise.transport.identity import Credentials
 from stagewise.transport.link import Link, LinkProfile
 from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
 from stagewise.transport.tls import TlsNetwork
-from stagewise.transport.tls_socket import MIN_THREADED_BYTES
 
 # Long calls, such as the encoding of a snapshot, must leave threads for the others.
 _MIN_THREAD_COUNT = 4
@@ -35,11 +34,11 @@ class SystemHost:
         directory: Path,
         identity: Credentials | bytes,
         link: Link | None,
-        uses_tls_threads: bool = False,
+        frame_size: int = 0,
     ) -> None:
         self.link = link
         """`link.set_profile` changes the rates and the delay while the node runs."""
-        self.network = TlsNetwork(identity, link, uses_tls_threads)
+        self.network = TlsNetwork(identity, link, frame_size)
         self.disk = SystemDisk(directory)
         self.random = random.SystemRandom()
         # Threads beyond the cores add no speed, and each one has its own temporary arrays.
@@ -72,9 +71,8 @@ def create_host(
     """
     if isinstance(identity, Credentials):
         _retain_freed_memory()
-    if link is not None:  # It cuts frames into short slices.
-        return SystemHost(directory, identity, Link(link, time.perf_counter))
-    return SystemHost(directory, identity, None, frame_size >= 2 * MIN_THREADED_BYTES)
+    shaped_link = None if link is None else Link(link, time.perf_counter)
+    return SystemHost(directory, identity, shaped_link, frame_size)
 
 
 def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:

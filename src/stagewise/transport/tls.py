@@ -23,20 +23,22 @@ from typing import cast
 from aiohappyeyeballs import start_connection
 
 from stagewise.file_limit import raise_open_file_limit
+from stagewise.protocol.rate import TLS_RECORD_BYTES
 from stagewise.transport.authority import get_authority_name
 from stagewise.transport.connection import Connection
+from stagewise.transport.frame_protocol import FrameProtocol
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import ClosedTransport, Link, ShapedStream
 from stagewise.transport.peers import parse_address
 from stagewise.transport.resolver import resolve_host
 from stagewise.transport.server_sockets import create_server_sockets
-from stagewise.transport.tls_socket import RECORD_BYTES, FrameProtocol, TlsTransport, run_handshake
 from stagewise.transport.token_bucket import TokenBucket
 from stagewise.transport.traffic import PROCESS_TRAFFIC
 
 CONNECT_TIMEOUT_SECONDS = 20.0
 CONGESTION_CONTROL = b"bbr"
 """With 0.1% packet loss, CUBIC uses a small part of a home link. See journal/real-tcp.md."""
+MIN_THREADED_FRAME_BYTES = 256 * 1024
 MAX_ANONYMOUS_CONNECTIONS = 4096
 # For each source address. A shared limit would let anyone lock out the trusted nodes.
 MAX_HANDSHAKE_BURST_COUNT, MAX_HANDSHAKES_PER_SECOND = 1000, 250
@@ -53,6 +55,10 @@ _WRITE_BYTES = 256 * 1024
 _MIN_DIRECT_READ_BYTES = 64 * 1024
 # Bounds the time for which one connection's encryption occupies the event loop.
 _MAX_WRITES_PER_ITERATION = 16
+
+_StartTransport = Callable[
+    [socket.socket, ssl.SSLContext, str | None, FrameProtocol], Coroutine[None, None, None]
+]
 
 logger = logging.getLogger(__name__)
 
@@ -143,7 +149,7 @@ class _Channel(FrameProtocol):
         self.is_buffer_in_frame = is_long and self._shaped_stream is None
         if not self.is_buffer_in_frame:
             # `size_hint` excludes the start of a record that OpenSSL has already consumed.
-            self._read_buffer = memoryview(bytearray(size_hint + RECORD_BYTES))
+            self._read_buffer = memoryview(bytearray(size_hint + TLS_RECORD_BYTES))
         return self._read_buffer
 
     def buffer_updated(self, byte_count: int) -> None:
@@ -209,8 +215,8 @@ class _Channel(FrameProtocol):
     def _write_slices(self, data: bytes | bytearray | memoryview) -> None:
         if not data or self._transport.is_closing():
             return
-        # Each write would wake the thread of a `TlsTransport`, which takes its own slices.
-        is_whole = len(data) <= _WRITE_BYTES or isinstance(self._transport, TlsTransport)
+        # Each write would wake the thread of a transport that takes its own slices.
+        is_whole = len(data) <= _WRITE_BYTES or self._transport.get_extra_info("slices_writes")
         if is_whole and not self._backlog:
             self._write_transport(data)
         else:
@@ -345,11 +351,10 @@ class TlsNetwork:
     """Dials and listens with one identity."""
 
     def __init__(
-        self, identity: Credentials | bytes, link: Link | None, uses_threads: bool = False
+        self, identity: Credentials | bytes, link: Link | None, frame_size: int = 0
     ) -> None:
-        """With `uses_threads`, a large frame costs the event loop an eighth, and a short one a
-        fifth more. See journal/tls-threads.md."""
-        self._uses_threads = uses_threads
+        """`frame_size` is the usual size of the frames of a node that serves many workers."""
+        self._start_transport = _select_transport(link, frame_size)
         self._identity = identity
         self._link = link
         self._client_context = create_tls_context(identity, is_server=False)
@@ -405,19 +410,41 @@ class TlsNetwork:
         channel: _Channel,
     ) -> None:
         """`server_name` is None on the server's side."""
-        loop = asyncio.get_running_loop()
         if sys.platform == "linux":
             with contextlib.suppress(OSError):  # Only root can load the kernel's module.
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, CONGESTION_CONTROL)
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-            if self._uses_threads:
-                TlsTransport(await run_handshake(tcp_socket, context, server_name), channel)
-            elif server_name is None:
-                await loop.connect_accepted_socket(lambda: channel, tcp_socket, ssl=context)
-            else:
-                await loop.create_connection(
-                    lambda: channel, sock=tcp_socket, ssl=context, server_hostname=server_name
-                )
+            await self._start_transport(tcp_socket, context, server_name, channel)
+
+
+def _select_transport(link: Link | None, frame_size: int) -> _StartTransport:
+    """Return `tls_socket`'s transport for large frames, and otherwise the event loop's own.
+
+    A `link` cuts frames into short slices. See journal/tls-kernel.md.
+    """
+    if link is None and frame_size >= MIN_THREADED_FRAME_BYTES:
+        try:
+            from stagewise.transport.tls_socket import start_transport
+        except ImportError as error:
+            logger.warning("TLS runs on the event loop, which is slower: %s", error)
+        else:
+            return start_transport
+    return _start_loop_transport
+
+
+async def _start_loop_transport(
+    tcp_socket: socket.socket,
+    context: ssl.SSLContext,
+    server_name: str | None,
+    protocol: FrameProtocol,
+) -> None:
+    loop = asyncio.get_running_loop()
+    if server_name is None:
+        await loop.connect_accepted_socket(lambda: protocol, tcp_socket, ssl=context)
+    else:
+        await loop.create_connection(
+            lambda: protocol, sock=tcp_socket, ssl=context, server_hostname=server_name
+        )
 
 
 async def _connect_socket(host: str, port: int) -> socket.socket:

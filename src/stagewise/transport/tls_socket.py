@@ -1,55 +1,62 @@
-"""An asyncio transport on one TLS socket, whose first large frame gives it a thread.
+"""An asyncio transport on a `TlsSession`, whose first large frame gives it a thread.
 
 The event loop's own TLS transport costs about a second of the loop's time for each gigabyte.
-`ssl.SSLSocket` encrypts and calls the kernel without the interpreter lock, and copies nothing in
-Python. A short frame costs less than waking a thread, so a connection starts on the event loop.
+The thread moves a whole frame without the interpreter lock, and copies nothing in Python. A short
+frame costs less than waking a thread, so a connection starts on the event loop.
 See journal/tls-threads.md.
 """
 
 import asyncio
+import atexit
 import contextlib
-import selectors
 import socket
 import ssl
-import sys
 import threading
 import time
+import weakref
 from collections import deque
-from collections.abc import Callable
 
-MIN_THREADED_BYTES = 128 * 1024
-RECORD_BYTES = 16 * 1024
-WRITE_BYTES = 256 * 1024
-"""Encrypted in one call. A send queue shows its progress in such slices."""
-# A thread reports an incomplete frame this often, so that the connection does not look silent.
-_PROGRESS_SECONDS = 0.1
-_WOULD_BLOCK_ERRORS = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+from stagewise.transport.frame_protocol import FrameProtocol
+from stagewise.transport.tls_kernel import (
+    PROGRESS_SECONDS,
+    RECORD_BYTES,
+    TlsSession,
+    send_wake_signal,
+)
+
+_MIN_THREADED_BYTES = 128 * 1024
+_EMPTY = memoryview(bytearray())
+_wake_sockets = weakref.WeakKeyDictionary[threading.Thread, socket.socket]()
 
 
-async def run_handshake(
-    tcp_socket: socket.socket, context: ssl.SSLContext, server_name: str | None
-) -> ssl.SSLSocket:
+@atexit.register
+def _stop_threads() -> None:
+    """OpenSSL frees its global state at the exit of the process, so no thread may be in it."""
+    for thread, wake_socket in list(_wake_sockets.items()):
+        wake_socket.close()
+        thread.join()
+
+
+async def start_transport(
+    tcp_socket: socket.socket,
+    context: ssl.SSLContext,
+    server_name: str | None,
+    protocol: FrameProtocol,
+) -> None:
     """Take ownership of `tcp_socket`. `server_name` is None on the server's side."""
-    with tcp_socket:  # `wrap_socket` detaches it.
-        tcp_socket.setblocking(False)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        tls_socket = context.wrap_socket(
-            tcp_socket,
-            server_side=server_name is None,
-            server_hostname=server_name,
-            do_handshake_on_connect=False,
-        )
+    session = TlsSession(tcp_socket, context, server_name)
     try:
         while True:
             try:
-                tls_socket.do_handshake()
-                return tls_socket
-            except _WOULD_BLOCK_ERRORS as error:
+                session.socket.do_handshake()
+                break
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
                 is_reading = isinstance(error, ssl.SSLWantReadError)
-            await _wait_until_ready(tls_socket.fileno(), is_reading)
+            await _wait_until_ready(session.descriptor, is_reading)
     except BaseException:
-        tls_socket.close()
+        session.socket.close()
         raise
+    _TlsTransport(session, protocol)
 
 
 async def _wait_until_ready(descriptor: int, is_reading: bool) -> None:
@@ -61,38 +68,28 @@ async def _wait_until_ready(descriptor: int, is_reading: bool) -> None:
         (loop.remove_reader if is_reading else loop.remove_writer)(descriptor)
 
 
-class FrameProtocol(asyncio.BufferedProtocol):
-    """The receiver of a `TlsTransport`. All its methods run on the event loop."""
+class _TlsTransport(asyncio.Transport):
+    """Its methods run on the event loop. Once the thread exists, only that uses the session.
 
-    is_buffer_in_frame = False
-    """Whether the last result of `get_buffer` completes no frame before it is full."""
-
-    def get_buffer(self, size_hint: int) -> memoryview:
-        raise NotImplementedError
-
-
-class TlsTransport(asyncio.Transport):
-    """Its methods run on the event loop. Once the thread exists, only that uses the socket.
-
-    `write` retains its argument, which must not change afterwards.
+    `write` retains its argument, which must not change afterwards. Reading cannot be paused.
     """
 
-    def __init__(self, tls_socket: ssl.SSLSocket, protocol: FrameProtocol) -> None:
-        super().__init__({"socket": tls_socket, "ssl_object": tls_socket})
-        self._socket, self._descriptor = tls_socket, tls_socket.fileno()
-        self._protocol = protocol
+    def __init__(self, session: TlsSession, protocol: FrameProtocol) -> None:
+        super().__init__(
+            {"socket": session.socket, "ssl_object": session.socket, "slices_writes": True}
+        )
+        self._session, self._protocol = session, protocol
         self._loop = asyncio.get_running_loop()
         self._queue = deque[memoryview]()
         self._enqueued_size = self._written_size = 0
-        self._is_paused = False
         self._buffer: memoryview | None = None
-        """For the thread to fill. None while the event loop has the previous one, or is paused."""
+        """For the thread to fill. None while the event loop has the previous one."""
         self._is_buffer_lent = False
         self._wake_socket: socket.socket | None = None
-        """Set once the thread exists."""
+        """Set once the thread exists. The thread closes the session only after this is closed."""
         self._closed: asyncio.Future[OSError | None] = self._loop.create_future()
         self._task = self._loop.create_task(self._release_socket())
-        self._loop.add_reader(self._descriptor, self._read_on_loop)
+        self._loop.add_reader(session.descriptor, self._read_on_loop)
         protocol.connection_made(self)
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
@@ -103,30 +100,18 @@ class TlsTransport(asyncio.Transport):
         was_idle = len(self._queue) == 1
         if self._wake_socket is not None:
             if was_idle:
-                self._wake_thread()
-        elif len(data) >= MIN_THREADED_BYTES:
-            # A handler can write while the protocol still parses, and has no next buffer.
+                send_wake_signal(self._wake_socket)
+        elif len(data) >= _MIN_THREADED_BYTES:
             self._start_thread()
+            # A handler can write while the protocol still parses, and has no next buffer.
             self._loop.call_soon(self._lend_buffer)
         elif was_idle:
             self._write_on_loop()
             if self._queue and not self._closed.done():
-                self._loop.add_writer(self._descriptor, self._resume_writing)
+                self._loop.add_writer(self._session.descriptor, self._resume_writing)
 
     def get_write_buffer_size(self) -> int:
         return self._enqueued_size - self._written_size
-
-    def pause_reading(self) -> None:
-        self._is_paused = True
-        if self._wake_socket is None and not self._closed.done():
-            self._loop.remove_reader(self._descriptor)
-
-    def resume_reading(self) -> None:
-        self._is_paused = False
-        if self._wake_socket is not None:
-            self._loop.call_soon(self._lend_buffer)
-        elif not self._closed.done():
-            self._loop.add_reader(self._descriptor, self._read_on_loop)
 
     def is_closing(self) -> bool:
         return self._closed.done()
@@ -143,105 +128,69 @@ class TlsTransport(asyncio.Transport):
         try:
             error = await self._closed
         finally:
-            self._queue = deque()
+            self._queue, self._buffer = deque(), None
             if self._wake_socket is None:
                 self._stop_polling()
-                self._socket.close()
+                self._session.socket.close()
             else:
                 self._wake_socket.close()
         self._protocol.connection_lost(error)
 
     def _stop_polling(self) -> None:
-        self._loop.remove_reader(self._descriptor)
-        self._loop.remove_writer(self._descriptor)
+        self._loop.remove_reader(self._session.descriptor)
+        self._loop.remove_writer(self._session.descriptor)
 
-    def _write_slice(self, queue: deque[memoryview]) -> bool:
-        """Return False if the kernel's buffer is full. OpenSSL then needs the same slice again."""
-        # OpenSSL sends each record by itself, and the kernel's cost is mostly for each segment.
-        is_corked = sys.platform == "linux" and len(queue[0]) > RECORD_BYTES
-        if is_corked:
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        try:
-            size = self._socket.write(queue[0][:WRITE_BYTES])
-        except _WOULD_BLOCK_ERRORS:
-            return False
-        finally:
-            if is_corked:
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+    def _advance_queue(self, queue: deque[memoryview], size: int) -> None:
         self._written_size += size
         if size < len(queue[0]):
             queue[0] = queue[0][size:]
         else:
             queue.popleft()
-        return True
-
-    def _read_records(self, buffer: memoryview) -> int:
-        """Return the bytes that were available, or raise `EOFError`."""
-        size, read = 0, self._socket.read
-        try:
-            while size < len(buffer):
-                count: int = read(len(buffer) - size, buffer[size:])  # type: ignore[assignment]
-                if not (count or size):
-                    raise EOFError
-                if not count:
-                    break
-                size += count
-        except _WOULD_BLOCK_ERRORS:
-            pass
-        except OSError:
-            if not size:  # Otherwise the next call fails, after the peer's last frames.
-                raise
-        return size
 
     def _write_on_loop(self) -> None:
-        try:
-            while self._queue and self._write_slice(self._queue):
-                pass
-        except OSError as error:
-            self._set_closed(error.with_traceback(None))
+        queue, session = self._queue, self._session
+        while queue and (size := session.transfer_records(queue[0], _EMPTY)[0]):
+            self._advance_queue(queue, size)
+        if session.has_ended:
+            self._set_closed(session.error)
 
     def _resume_writing(self) -> None:
         self._write_on_loop()
         if not self._queue:
-            self._loop.remove_writer(self._descriptor)
+            self._loop.remove_writer(self._session.descriptor)
 
     def _read_on_loop(self) -> None:
-        while not self._closed.done():
-            buffer = self._protocol.get_buffer(RECORD_BYTES)
-            if len(buffer) >= MIN_THREADED_BYTES:
+        session, protocol = self._session, self._protocol
+        while not self._closed.done() and self._wake_socket is None:
+            buffer = protocol.get_buffer(RECORD_BYTES)
+            if len(buffer) >= _MIN_THREADED_BYTES:
                 self._start_thread()
                 return self._lend_buffer()
-            try:
-                size = self._read_records(buffer)
-            except EOFError:
-                return self._set_closed(None)
-            except OSError as error:
-                return self._set_closed(error.with_traceback(None))
-            self._protocol.buffer_updated(size)
-            # The kernel does not signal the rest of a record that OpenSSL has decrypted.
-            if self._wake_socket is not None or not self._socket.pending():
-                break
+            is_in_frame = protocol.is_buffer_in_frame
+            _, size = session.transfer_records(_EMPTY, buffer, is_in_frame)
+            has_ended = session.has_ended  # A handler can pass the session to a thread.
+            protocol.buffer_updated(size)
+            if has_ended:
+                self._set_closed(session.error)
+            if size < len(buffer) or not is_in_frame:  # Otherwise OpenSSL may hold more bytes.
+                return
 
     def _start_thread(self) -> None:
         try:
             sender, receiver = socket.socketpair()
-            arguments = receiver, self._queue
-            threading.Thread(None, self._run_thread, "tls", arguments, daemon=True).start()
+            thread = threading.Thread(None, self._run_thread, "tls", (receiver, self._queue))
+            thread.daemon = True
+            thread.start()
         except (OSError, RuntimeError) as error:
             return self._set_closed(OSError(f"cannot start its thread: {error}"))
-        sender.setblocking(False)
-        self._wake_socket = sender
+        self._wake_socket = _wake_sockets[thread] = sender
         self._stop_polling()
 
-    def _wake_thread(self) -> None:
-        assert self._wake_socket is not None
-        with contextlib.suppress(OSError):  # It has unread signals, or has ended.
-            self._wake_socket.send(b"\0")
-
     def _lend_buffer(self) -> None:
-        if not (self._is_buffer_lent or self._is_paused or self._closed.done()):
+        if not (self._is_buffer_lent or self._closed.done()):
+            assert self._wake_socket is not None
             self._is_buffer_lent, self._buffer = True, self._protocol.get_buffer(RECORD_BYTES)
-            self._wake_thread()
+            send_wake_signal(self._wake_socket)
 
     def _accept_buffer(self, size: int) -> None:
         self._is_buffer_lent = False
@@ -250,37 +199,27 @@ class TlsTransport(asyncio.Transport):
             self._lend_buffer()
 
     def _run_thread(self, wake_socket: socket.socket, queue: deque[memoryview]) -> None:
-        call: Callable[..., object] = self._loop.call_soon_threadsafe
-        with self._socket, wake_socket, contextlib.suppress(RuntimeError):  # The loop has ended.
+        session = self._session
+        with session.socket, wake_socket, contextlib.suppress(RuntimeError):  # The loop has ended.
             try:
                 self._transfer_bytes(wake_socket, queue)
-            except EOFError:
-                call(self._set_closed, None)
-            except OSError as error:
-                call(self._set_closed, error.with_traceback(None))
-            while wake_socket.recv(RECORD_BYTES):  # Until then, the loop may set socket options.
-                pass
+            finally:
+                self._loop.call_soon_threadsafe(self._set_closed, session.error)
+                while wake_socket.recv(RECORD_BYTES):  # The loop may still set socket options.
+                    pass
 
     def _transfer_bytes(self, wake_socket: socket.socket, queue: deque[memoryview]) -> None:
-        """Return once the event loop has closed its end of `wake_socket`."""
         size, report_time = 0, 0.0
-        with selectors.DefaultSelector() as selector:
-            selector.register(wake_socket, selectors.EVENT_READ)
-            while not self._closed.done():
-                has_progress = bool(queue) and self._write_slice(queue)
-                if (buffer := self._buffer) and (count := self._read_records(buffer[size:])):
-                    size, has_progress, now = size + count, True, time.monotonic()
-                    is_partial = size < len(buffer) and self._protocol.is_buffer_in_frame
-                    if not is_partial or now > report_time:
-                        self._buffer = None
-                        self._loop.call_soon_threadsafe(self._accept_buffer, size)
-                        size, report_time = 0, now + _PROGRESS_SECONDS
-                if has_progress:
-                    continue
-                events = selectors.EVENT_READ * bool(buffer) | selectors.EVENT_WRITE * bool(queue)
-                if events:
-                    selector.register(self._descriptor, events)
-                if any(key.fileobj is wake_socket for key, _ in selector.select()):
-                    wake_socket.recv(RECORD_BYTES)
-                if events:
-                    selector.unregister(self._descriptor)
+        while not (self._session.has_ended or self._closed.done()):
+            outgoing, incoming = queue[0] if queue else _EMPTY, (self._buffer or _EMPTY)[size:]
+            is_in_frame = self._protocol.is_buffer_in_frame
+            written_size, read_size = self._session.transfer_records(
+                outgoing, incoming, is_in_frame, wake_socket
+            )
+            if written_size:
+                self._advance_queue(queue, written_size)
+            size, now = size + read_size, time.monotonic()
+            if read_size and (read_size == len(incoming) or not is_in_frame or now > report_time):
+                self._buffer = None
+                self._loop.call_soon_threadsafe(self._accept_buffer, size)
+                size, report_time = 0, now + PROGRESS_SECONDS

@@ -1,0 +1,253 @@
+"""Moves many TLS records in one call to OpenSSL's public C interface.
+
+`ssl.SSLSocket.read` regains the interpreter lock for each record of 16 KiB, which limits a process
+with 30 connections to about 0.1 GB/s. `ssl` still configures each session and runs its handshake.
+See journal/tls-kernel.md.
+
+The import raises `ImportError` unless this is Linux, and `_ssl` exports the OpenSSL that it uses.
+"""
+
+import _ssl
+import ctypes
+import functools
+import os
+import select
+import socket
+import ssl
+import sys
+import threading
+import time
+from typing import Any
+
+import numpy as np
+from llvmlite.binding import add_symbol
+from numba import types
+
+from stagewise.jit import compile_helper, compile_kernel, create_input_type
+
+if sys.platform != "linux":
+    raise ImportError("the TLS kernel requires Linux")
+
+RECORD_BYTES = 16 * 1024
+PROGRESS_SECONDS = 0.1
+"""An incomplete transfer is reported this often, so that its connection does not look silent."""
+# Encrypted in one call. A send queue shows its progress in such slices.
+_WRITE_BYTES = 256 * 1024
+_WANT_READ, _WANT_WRITE = int(ssl.SSL_ERROR_WANT_READ), int(ssl.SSL_ERROR_WANT_WRITE)
+_SYSTEM_ERROR = int(ssl.SSL_ERROR_SYSCALL)
+_CRYPTO_EX_INDEX_SSL, _SSL_CTRL_CLEAR_MODE, _SSL_MODE_AUTO_RETRY = 0, 78, 4
+# A failure is one of these, or an `errno`.
+_END_OF_STREAM, _BLOCKED_HANDSHAKE = -1, -2
+_OPTION_VALUES = np.array([0, 1], np.intc)
+_POLL_ENTRY = np.dtype([("descriptor", np.intc), ("events", np.short), ("result", np.short)])
+_int, _long, _address = types.intc, types.intp, types.uintp
+_TRANSFER_TYPES = _address, _int, create_input_type(types.uint8), types.uint8[::1], types.boolean
+
+# It also has the symbols of its dependencies. A call through `PyDLL` keeps the interpreter lock.
+_library = ctypes.PyDLL(getattr(_ssl, "__file__", None))
+
+
+def _load_function(name: str, result_type: Any = ctypes.c_int, *argument_types: Any) -> Any:
+    if not hasattr(_library, name):
+        raise ImportError(f"the TLS kernel requires `_ssl` to export {name}")
+    return ctypes.PYFUNCTYPE(result_type, *argument_types)((name, _library))
+
+
+def _declare_function(name: str, result_type: Any, *argument_types: Any) -> Any:
+    """Cached machine code finds the function by its name, since its address changes."""
+    add_symbol(f"tls_{name}", ctypes.cast(_load_function(name), ctypes.c_void_p).value)
+    return types.ExternalFunction(f"tls_{name}", result_type(*argument_types))
+
+
+_read_record = _declare_function("SSL_read", _int, _address, _address, _int)
+_write_records = _declare_function("SSL_write", _int, _address, _address, _int)
+_get_error_code = _declare_function("SSL_get_error", _int, _address, _int)
+_clear_errors = _declare_function("ERR_clear_error", types.void)
+_get_errno_pointer = _declare_function("__errno_location", types.CPointer(_int))
+_read_clock = _declare_function("clock_gettime", _int, _int, _address)
+_poll_descriptors = _declare_function("poll", _int, _address, _address, _int)
+_read_descriptor = _declare_function("read", _long, _int, _address, _address)
+_set_socket_option = _declare_function("setsockopt", _int, _int, _int, _int, _address, _int)
+_pointer, _c_int, _c_long = ctypes.c_void_p, ctypes.c_int, ctypes.c_long
+_pop_error = _load_function("ERR_get_error", ctypes.c_ulong)
+_get_error_reason = _load_function("ERR_reason_error_string", ctypes.c_char_p, ctypes.c_ulong)
+_get_descriptor = _load_function("SSL_get_fd", _c_int, _pointer)
+_control_session = _load_function("SSL_ctrl", _c_long, _pointer, _c_int, _c_long, _pointer)
+_register_hooks = _load_function(
+    "CRYPTO_get_ex_new_index", _c_int, _c_int, _c_long, *[_pointer] * 4
+)
+_send_bytes = _load_function("send", _c_long, _c_int, _pointer, ctypes.c_size_t, _c_int)
+
+# `ssl` does not reveal an `SSL *`, but OpenSSL passes each new one to this hook. The hook runs no
+# bytecode, in which a signal handler's exception would be lost.
+_newest_session = threading.local()
+_hook = ctypes.CFUNCTYPE(None, _pointer)(functools.partial(setattr, _newest_session, "address"))
+ctypes.pythonapi.Py_IncRef(ctypes.py_object(_hook))  # OpenSSL outlives this module.
+_register_hooks(_CRYPTO_EX_INDEX_SSL, 0, None, _hook, None, None)
+ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_side=True)
+if not vars(_newest_session):
+    raise ImportError("`_ssl` uses another OpenSSL than the one that it exports")
+
+
+@compile_helper
+def _get_monotonic_time() -> float:
+    timespec = np.zeros(2, np.intp)
+    _read_clock(time.CLOCK_MONOTONIC, timespec.ctypes.data)
+    return timespec[0] + 1e-9 * timespec[1]
+
+
+@compile_helper
+def _set_cork(descriptor: int, is_corked: bool) -> None:
+    address, size = _OPTION_VALUES[int(is_corked) :].ctypes.data, _OPTION_VALUES.itemsize
+    _set_socket_option(descriptor, socket.IPPROTO_TCP, socket.TCP_CORK, address, size)
+
+
+@compile_helper
+def _classify_failure(session: int, result: int, would_block_code: int) -> int:
+    """Return 0 if the call would block in its own direction.
+
+    It blocks in the other one only within a handshake message, which no node sends after the
+    handshake. A retry would then spin, since the socket is ready in the call's own direction.
+    """
+    error_number, code = _get_errno_pointer()[0], _get_error_code(session, result)
+    if code in (_WANT_READ, _WANT_WRITE):
+        return 0 if code == would_block_code else _BLOCKED_HANDSHAKE
+    return error_number if code == _SYSTEM_ERROR and error_number else _END_OF_STREAM
+
+
+@compile_kernel(_TRANSFER_TYPES, nogil=False)
+def _transfer_available(
+    session: int, descriptor: int, outgoing: np.ndarray, incoming: np.ndarray, is_in_frame: bool
+) -> tuple[int, int, int]:
+    """Write one slice, and read what has arrived. Return both sizes, and a failure or 0.
+
+    After a write that would block, OpenSSL needs the same slice again.
+    """
+    written_size = read_size = failure = 0
+    _clear_errors()
+    if outgoing.size:
+        # OpenSSL sends each record by itself, and Linux's cost is mostly for each segment.
+        if outgoing.size > RECORD_BYTES:
+            _set_cork(descriptor, True)
+        _get_errno_pointer()[0] = 0
+        count = _write_records(session, outgoing.ctypes.data, min(outgoing.size, _WRITE_BYTES))
+        written_size = max(count, 0)
+        failure = 0 if count > 0 else _classify_failure(session, count, _WANT_WRITE)
+        if outgoing.size > RECORD_BYTES:
+            _set_cork(descriptor, False)
+    # Outside a frame, only whole records are read, since `poll` does not signal the rest of one.
+    while incoming.size - read_size >= (1 if is_in_frame else RECORD_BYTES) and not failure:
+        _get_errno_pointer()[0] = 0
+        size = min(incoming.size - read_size, RECORD_BYTES)
+        count = _read_record(session, incoming[read_size:].ctypes.data, size)
+        if count <= 0:
+            failure = _classify_failure(session, count, _WANT_READ)
+            break
+        read_size += count
+    return written_size, read_size, failure
+
+
+@compile_kernel((*_TRANSFER_TYPES, _int))
+def _transfer_blocking(
+    session: int,
+    descriptor: int,
+    outgoing: np.ndarray,
+    incoming: np.ndarray,
+    is_in_frame: bool,
+    wake_descriptor: int,
+) -> tuple[int, int, int]:
+    written_size = read_size = 0
+    deadline = _get_monotonic_time() + PROGRESS_SECONDS
+    events = select.POLLIN * (incoming.size > 0) + select.POLLOUT * (outgoing.size > 0)
+    # numba frees an array after its last use, even if C has its address. So both are read last.
+    entries, signals = np.empty(2, _POLL_ENTRY), np.empty(256, np.uint8)
+    entries[0].descriptor, entries[0].events = wake_descriptor, select.POLLIN
+    entries[1].descriptor, entries[1].events = descriptor if events else -1, events
+    while True:
+        write_count, read_count, failure = _transfer_available(
+            session, descriptor, outgoing[written_size:], incoming[read_size:], is_in_frame
+        )
+        written_size, read_size = written_size + write_count, read_size + read_count
+        is_written = 0 < written_size == outgoing.size
+        is_read = read_size > 0 and (read_size == incoming.size or not is_in_frame)
+        has_progress = written_size + read_size > 0
+        if failure or is_written or is_read or (has_progress and _get_monotonic_time() > deadline):
+            return written_size, read_size, failure
+        timeout = int(1000 * PROGRESS_SECONDS) if has_progress else -1
+        if _poll_descriptors(entries.ctypes.data, 2, timeout) > 0 and entries[0].result:
+            count = _read_descriptor(wake_descriptor, signals.ctypes.data, signals.size)
+            return written_size, read_size, 0 if count > 0 and signals[0] else _END_OF_STREAM
+
+
+class TlsSession:
+    """Owns a non-blocking TLS socket. Only one thread at a time may use it or close it."""
+
+    def __init__(
+        self, tcp_socket: socket.socket, context: ssl.SSLContext, server_name: str | None
+    ) -> None:
+        """Take ownership of `tcp_socket`. `server_name` is None on the server's side."""
+        _newest_session.address = None
+        with tcp_socket:  # `wrap_socket` detaches it.
+            tcp_socket.setblocking(False)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.socket = context.wrap_socket(
+                tcp_socket,
+                server_side=server_name is None,
+                server_hostname=server_name,
+                do_handshake_on_connect=False,
+            )
+        self.descriptor = self.socket.fileno()
+        self.has_ended = False
+        self.error: OSError | None = None
+        """Why the session has ended. None after the end of the stream."""
+        self._address = _newest_session.address
+        # `wrap_socket` creates no session for a socket that the peer has already reset.
+        if self._address is None or _get_descriptor(self._address) != self.descriptor:
+            self.socket.close()
+            raise ConnectionError("the socket has no TLS session")
+        # Otherwise a stream of key updates would keep `SSL_read` from returning.
+        _control_session(self._address, _SSL_CTRL_CLEAR_MODE, _SSL_MODE_AUTO_RETRY, None)
+
+    def transfer_records(
+        self,
+        outgoing: memoryview,
+        incoming: memoryview,
+        is_in_frame: bool = False,
+        wake_socket: socket.socket | None = None,
+    ) -> tuple[int, int]:
+        """Return the sizes written and read. They are valid even if the call sets `has_ended`.
+
+        `incoming` is empty, or the rest of a frame, or has room for `RECORD_BYTES`.
+
+        With `wake_socket`, the call releases the interpreter lock. It blocks until `outgoing` is
+        written, data has arrived (the whole frame, if `is_in_frame`), progress is due, or
+        `wake_socket` has a signal. The end of that socket's stream ends the session.
+        """
+        if self.has_ended or self.socket.fileno() < 0:  # Closing the socket frees the `SSL *`.
+            self.has_ended = True
+            return 0, 0
+        arrays = np.frombuffer(outgoing, np.uint8), np.frombuffer(incoming, np.uint8)
+        arguments = self._address, self.descriptor, *arrays, is_in_frame
+        if wake_socket is None:
+            written_size, read_size, failure = _transfer_available(*arguments)
+        else:
+            written_size, read_size, failure = _transfer_blocking(*arguments, wake_socket.fileno())
+        if failure:
+            self.has_ended, self.error = True, _create_error(failure)
+        return written_size, read_size
+
+
+def _create_error(failure: int) -> OSError | None:
+    """Also empties this thread's error queue, which `ssl` would attribute to another socket."""
+    reasons = [_get_error_reason(code) for code in iter(_pop_error, 0)]
+    if failure == _BLOCKED_HANDSHAKE:
+        return OSError("the peer stalled in a handshake message after the handshake")
+    if failure != _END_OF_STREAM:
+        return OSError(failure, os.strerror(failure))
+    reason = next(filter(None, reasons), b"").decode()
+    return OSError(reason) if reason and "unexpected eof" not in reason else None
+
+
+def send_wake_signal(wake_socket: socket.socket) -> None:
+    """Keeps the interpreter lock. It fails only if the thread has unread signals, or has ended."""
+    _send_bytes(wake_socket.fileno(), b"\1", 1, socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT)
