@@ -197,6 +197,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [The step time with hash audits](step-time-with-hash-audits.md)
 - [TLS outside the event loop](tls-threads.md)
 - [A 7B verifier's step on 16 cores](verifier-step.md)
+- [A kernel around OpenSSL](tls-kernel.md)
 
 Up to release 0.5.0:
 

@@ -1,9 +1,9 @@
 # A 7B verifier's step on 16 cores
 
-The target is 5 s with AVX-512, and 10 s with AVX2. It is **missed**: a last stage took 34 s on 16 virtual Zen 3 cores, and 21 s on 14 Zen 5 cores.
+The target is 5 s with AVX-512, and 10 s with AVX2. A last stage took 34 s on 16 virtual Zen 3 cores, and 21 s on 14 Zen 5 cores.
 
-With [a TLS kernel](#the-interpreter-lock), it took 15 to 21 s and 8.0 s. That kernel is only in the history: `git diff 9057d263 32d0f0f8`.
-It reads a private structure of CPython, and has had neither a review nor a fault test with large frames.
+With [a TLS kernel](#the-interpreter-lock), it took 15 to 21 s and 8.0 s, which still **missed** both targets. The product has that kernel
+in its [reviewed form](tls-kernel.md). The runs below used its first version.
 
 ## Roofline
 
@@ -57,8 +57,8 @@ Each row is one run of 2 s on 14 Zen 5 cores that other jobs also used. GB/s cou
 **Wrong guess:** that handovers wait for the switch interval. A shorter one changes nothing, so the cost is in the number of handovers.
 `ssl.MemoryBIO` was not measured: it also releases the lock for each record.
 
-`transport/tls_kernel.py` is the last row in numba. It reads the `SSL *` from CPython's private `PySSLSocket`, since `ssl` has no call that reads
-several records. `SSL_get_fd` confirmed that offset on CPython 3.12 to 3.14, and the tests ran on 3.11. Other platforms use uvloop's TLS.
+`transport/tls_kernel.py` is the last row in numba. It needs the `SSL *`, since `ssl` has no call that reads
+several records. Other platforms use the event loop's TLS.
 
 The benchmark, with the options above. The Zen 5 runs shared 14 cores with the replayed nodes, and other jobs ran during a part of the first three.
 Old and new did not alternate, and the old Zen 3 row is the earlier run, on another machine of that model.
