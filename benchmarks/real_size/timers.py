@@ -8,11 +8,13 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from stagewise.codecs.replica import ReplicaCodec
 from stagewise.storage.blobs import BlobStore
 from stagewise.training import state
+from stagewise.training.moments import Moments
 from stagewise.transport.traffic import COUNTER_LAYOUT, PROCESS_TRAFFIC
 from stagewise.verifier import stage, tasks
-from stagewise.verifier.attempt import flow, inspection
+from stagewise.verifier.attempt import flow, inspection, running_sum
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.durability import StageStorage
@@ -31,7 +33,12 @@ PARTS = {
     "operand_digests": (flow, "describe_hops"),
     "upload_magnitude": (inspection, "measure_upload"),
     "upload_checksum": (Inspection, "_evaluate_checksum"),
-    "sum": (Reduction, "_compute_sums"),
+    "sum": (running_sum, "extend_sum"),
+    "reduce_sum": (Reduction, "_compute_sums"),
+    "moments": (Moments, "compute_tensors"),
+    "delta_encoding": (ReplicaCodec, "encode_delta"),
+    "delta_application": (ReplicaCodec, "apply_delta"),
+    "state_hashes": (state, "create_state"),
     "optimizer": (stage, "apply_gradient"),
     "orthogonalization": (state, "orthogonalize_matrices"),
     "divergence_check": (stage, "find_divergence"),

@@ -196,7 +196,7 @@ def test_snapshot_omits_the_moments_of_step_0():
     assert len(snapshot) < 8.1 * LAYOUT.parameter_count
     rebuilt = rebuild_state(LAYOUT, snapshot, [])
     assert rebuilt.weights_hash == state.weights_hash
-    assert not (rebuilt.first_moment.any() or rebuilt.second_moment.any())
+    assert not any(moment.any() for moment in rebuilt.moments.compute_tensors())
 
 
 @pytest.mark.parametrize("weights", ["float32", "int0.5"])
@@ -209,3 +209,12 @@ def test_long_log_is_assembled_around_its_gradient(weights):
     assert len(update.log) > MIN_SHARED_BYTES
     rebuilt = rebuild_state(layout, b"".join(encode_snapshot(lambda: state)), [update.log])
     assert rebuilt.replica_hash == update.state.replica_hash
+
+
+@pytest.mark.parametrize("config", CONFIGS)
+def test_moments_are_equal_before_and_after_they_are_computed(config, monkeypatch):
+    monkeypatch.setattr("stagewise.training.snapshot.RANGE_SIZE", 1001)
+    state = run_steps(config, 2)[1][-1].state
+    snapshot = serialize_state(state)
+    assert all(moment.any() for moment in state.moments.compute_tensors())
+    assert serialize_state(state) == snapshot

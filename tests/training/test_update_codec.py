@@ -1,7 +1,13 @@
 import numpy as np
 import pytest
 
-from stagewise.training.update_codec import DIRECTION_FIELD, GRADIENT_FIELD, UpdateCodec
+from stagewise.training.update_codec import (
+    DIRECTION_FIELD,
+    GRADIENT_FIELD,
+    UpdateCodec,
+    decode_range,
+    encode_range,
+)
 
 SHAPE = (4000, 64)
 MUON_MASK = np.arange(SHAPE[0]) % 2 == 0
@@ -10,10 +16,11 @@ MUON_MASK = np.arange(SHAPE[0]) % 2 == 0
 def round_fields(gradient, direction):
     codec = UpdateCodec("int8", MUON_MASK, gradient.size)
     payload, results = np.empty(codec.payload_size, np.uint8), np.zeros((2, *SHAPE), np.float32)
-    codec.encode_field(GRADIENT_FIELD, gradient, payload)
-    codec.encode_field(DIRECTION_FIELD, direction, payload)
+    fields = codec.view_fields(payload)
+    encode_range(GRADIENT_FIELD, MUON_MASK, gradient, fields.bounds, fields.codes)
+    encode_range(DIRECTION_FIELD, MUON_MASK, direction, fields.bounds, fields.codes)
     for field in (GRADIENT_FIELD, DIRECTION_FIELD):
-        codec.decode_field(field, payload, results[field])
+        decode_range(field, MUON_MASK, results[field], fields.bounds, fields.codes)
     return results
 
 

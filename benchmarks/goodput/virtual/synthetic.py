@@ -21,6 +21,7 @@ from stagewise.verifier.attempt import open_attempt
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.known_answers import KnownLosses
 from stagewise.verifier.attempt.reduction import Reduction
+from stagewise.verifier.attempt.running_sum import RunningSum
 from stagewise.verifier.tasks import StageTasks
 from stagewise.worker import costs, node
 
@@ -173,6 +174,7 @@ def replace_arithmetic(result_size: int, operand_size: int | None, optimizer_sec
         (open_attempt.OpenAttempt, "update_baselines", lambda *_: None),
         (KnownLosses, "_are_losses_right", lambda *_: True),
         (Reduction, "_compute_sums", lambda _: (object(), 1.0, 1.0)),
+        (RunningSum, "start_batches", lambda _: None),
         (stage.Stage, "prepare_step", prepare_delayed_step),
         (stage, "apply_gradient", _apply_gradient),
         (stage, "find_divergence", lambda *_: None),

@@ -14,7 +14,7 @@ from stagewise.codecs.blocks import GROUP_SIZE, BlockPacking
 from stagewise.codecs.floats import decode_floats
 from stagewise.model.layout import StageLayout
 from stagewise.model.parameters import Role
-from stagewise.numerics.buffers import concatenate_buffers
+from stagewise.numerics.buffers import allocate_bytes, concatenate_buffers
 from stagewise.protocol.parts import Buffer
 
 OUTPUT_PROJECTION_FACTOR = 2.5
@@ -44,19 +44,21 @@ class SparseDeltaCodec:
 
     def select_segments(self, scales: Buffer, codes: Buffer) -> memoryview:
         """Return the payload for the bfloat16 `scales` and packed `codes` of a dense delta."""
-        segments = np.empty(self._segment_count, self._segment_type)
-        for name, content in (("scales", scales), ("codes", codes)):
-            padding = (0, segments[name].size - len(content))
-            segments[name] = np.pad(np.frombuffer(content, "u1"), padding).reshape(
-                len(segments), -1
-            )
-        values = decode_floats(segments["scales"].tobytes(), "bfloat16").double()
+        fields = {"scales": self._view_segments(scales, "scales")}
+        fields["codes"] = self._view_segments(codes, "codes")
+        values = decode_floats(fields["scales"].reshape(-1).data, "bfloat16").double()
         factors = torch.from_numpy(self._parameter_factors.repeat(self._block_counts))
         values[: len(factors)] *= factors
-        order = values.view(len(segments), -1).norm(dim=1).argsort(stable=True)
-        mask = np.zeros(len(segments), bool)
-        mask[order[-self._selected_count :].numpy()] = True
-        return concatenate_buffers((np.packbits(mask).data, segments[mask].view("u1").data))
+        norms = values.view(self._segment_count, -1).norm(dim=1).nan_to_num_(math.inf).numpy()
+        threshold = np.partition(norms, -self._selected_count)[-self._selected_count]
+        mask = norms > threshold
+        mask[np.flatnonzero(norms == threshold)[mask.sum() - self._selected_count :]] = True
+        payload = allocate_bytes(self.payload_size)
+        payload[: self._mask_size], indices = np.packbits(mask), np.flatnonzero(mask)
+        selected = payload[self._mask_size :].view(self._segment_type)
+        for name, rows in fields.items():
+            selected[name] = rows.take(indices, 0)
+        return payload.data
 
     def expand_payload(self, payload: Buffer) -> memoryview:
         """Return the dense delta of any `payload_size` bytes."""
@@ -69,3 +71,10 @@ class SparseDeltaCodec:
             rows[indices] = selected[name]
             parts.append(rows.reshape(-1)[:size].data)
         return concatenate_buffers(parts)
+
+    def _view_segments(self, content: Buffer, name: str) -> np.ndarray:
+        """Return the bytes of the field `name` by segment, padded with zeros."""
+        data = np.frombuffer(content, "u1")
+        if padding := self._segment_count * self._segment_type[name].itemsize - len(data):
+            data = np.pad(data, (0, padding))
+        return data.reshape(self._segment_count, -1)

@@ -83,11 +83,15 @@ def decode_levels(
 ) -> None:
     """Write the `levels` of the codes in `packed`."""
     address, point_count = int(np.intp(packed_points.ctypes.data)), 2 << bit_count
-    # Constants remove the inner loops for the usual codecs, `int1` and `int1.25`.
+    # Constants remove the inner loops for the usual codecs, from `int1` to `int2`.
     if group_size == 1 and bit_count == 1:
         _decode_groups(address, 4, 1, 1, packed, levels)
     elif group_size == 4 and bit_count == 5:
         _decode_groups(address, 64, 4, 5, packed, levels)
+    elif group_size == 2 and bit_count == 3:
+        _decode_groups(address, 16, 2, 3, packed, levels)
+    elif group_size == 1 and bit_count == 2:
+        _decode_groups(address, 8, 1, 2, packed, levels)
     else:
         _decode_groups(address, point_count, group_size, bit_count, packed, levels)
 

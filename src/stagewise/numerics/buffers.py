@@ -4,6 +4,7 @@ Each step of a real stage allocates 10 GB in arrays of the same few sizes. The p
 memory cost more than the optimizer's arithmetic, most of all in a virtual machine.
 """
 
+import itertools
 import weakref
 from collections.abc import Iterable
 
@@ -11,7 +12,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.numerics.parallel import map_row_ranges
+from stagewise.numerics.parallel import map_index_ranges, map_row_ranges
 from stagewise.protocol.parts import Buffer, map_memory
 
 REUSE_MIN_BYTES = 1 << 25
@@ -96,8 +97,13 @@ def fill_with_zeros(flat: Tensor) -> Tensor:
 def concatenate_buffers(buffers: Iterable[Buffer]) -> memoryview:
     """Like `bytes.join`, but other threads run during the copy."""
     parts = [np.frombuffer(buffer, np.uint8) for buffer in buffers]
-    result, offset = allocate_bytes(sum(map(len, parts))), 0
-    for part in parts:
-        map_row_ranges(np.copyto, result[offset : offset + len(part)], part)
-        offset += len(part)
+    offsets = [0, *itertools.accumulate(map(len, parts))]
+    result = allocate_bytes(offsets[-1])
+
+    def copy_range(start: int, stop: int) -> None:
+        for part, offset in zip(parts, offsets, strict=False):
+            if (first := max(start, offset)) < (last := min(stop, offset + len(part))):
+                np.copyto(result[first:last], part[first - offset : last - offset])
+
+    map_index_ranges(copy_range, len(result))
     return result.data

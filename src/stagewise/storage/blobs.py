@@ -38,7 +38,7 @@ from stagewise.protocol.storage import (
     ReadBlobChunk,
     StoreBlobs,
 )
-from stagewise.storage.blob_buffer import BlobBuffer, ChunkConsumer, process_chunk
+from stagewise.storage.blob_buffer import ChunkConsumer, ChunkList, process_chunk
 from stagewise.storage.blob_download import BlobDownloader
 from stagewise.storage.blob_id import (
     BLOB_DIRECTORY,
@@ -139,9 +139,9 @@ class BlobStore:
             raise RequestError("disk_error", f"{self._name}: {error}") from None
         raise RequestError("unexpected_message", f"no handler for {type(message).__name__}")
 
-    async def fetch_blob(self, blob_id: BlobId, source: str | None = None) -> Buffer:
-        """Like `stream_blob`, and return the whole content."""
-        return (await self.stream_blob(blob_id, BlobBuffer, source)).get_content()
+    async def fetch_blob(self, blob_id: BlobId, source: str | None = None) -> bytes:
+        """Like `stream_blob`, and return the content of a small blob."""
+        return b"".join(await self.stream_blob(blob_id, ChunkList, source))
 
     async def stream_blob(
         self, blob_id: BlobId, create_consumer: Callable[[], Consumer], source: str | None = None

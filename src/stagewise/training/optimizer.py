@@ -8,17 +8,13 @@ are computed once, into `StepScalars`, and stored in the update log.
 A step transforms one buffer in place: from the gradient, to the direction, to the new weights.
 """
 
-import functools
 import math
 
 import msgspec
 import numpy as np
-from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.jit import compile_kernel
-from stagewise.numerics.buffers import allocate_floats
-from stagewise.numerics.parallel import map_row_ranges
 from stagewise.training.schedule import compute_depth, compute_learning_rate
 
 CLIPPING_EPSILON = 1e-6
@@ -76,6 +72,10 @@ def update_moment_range(
     new_first: np.ndarray,
     new_second: np.ndarray,
 ) -> None:
+    """Replace the gradient in `values` by AdamW's direction, or by Muon's input matrix.
+
+    Muon's blocks keep a second moment too, so that a run can change to AdamW.
+    """
     gradient_scale, epsilon, beta1, beta2, momentum, fraction = scalars[:6]
     rate1, rate2, momentum_rate, rest = scalars[6:]
     indices = range(values.shape[1])
@@ -105,19 +105,10 @@ def list_moment_coefficients(scalars: StepScalars) -> tuple[np.float32, ...]:
     return tuple(map(np.float32, (scalars.gradient_scale, scalars.epsilon, *fractions, *rests)))
 
 
-def update_moments(
-    scalars: StepScalars, muon_mask: np.ndarray, blocks: np.ndarray, first: Tensor, second: Tensor
-) -> tuple[Tensor, Tensor]:
-    """Return the successors of both moments, given the gradient `blocks`.
-
-    Each block becomes AdamW's direction, or Muon's input matrix where `muon_mask` is set. Muon's
-    blocks keep a second moment too, so that a run can change to AdamW.
-    """
-    results = allocate_floats(blocks.size), allocate_floats(blocks.size)
-    update_range = functools.partial(update_moment_range, list_moment_coefficients(scalars))
-    moments = (flat.numpy().reshape(blocks.shape) for flat in (first, second, *results))
-    map_row_ranges(update_range, muon_mask, blocks, *moments)
-    return results
+def list_weight_coefficients(scalars: StepScalars) -> tuple[np.float32, ...]:
+    """Return the scalar arguments of `update_weight_range`, and that of `predict_range`."""
+    factors = scalars.weight_scale, scalars.step_size, scalars.muon_step_size
+    return tuple(map(np.float32, (*factors, scalars.prediction_step_count)))
 
 
 @compile_kernel("void(f4, f4, f4, b1[::1], f4[:, ::1], f4[:, ::1])")
@@ -136,28 +127,10 @@ def update_weight_range(
             values[block, index] = weights[block, index] * weight_scale - update
 
 
-def update_weights(
-    scalars: StepScalars, muon_mask: np.ndarray, blocks: np.ndarray, weights: Tensor
-) -> None:
-    """Replace the direction in `blocks` by the successor of `weights`."""
-    values = (scalars.weight_scale, scalars.step_size, scalars.muon_step_size)
-    update_range = functools.partial(update_weight_range, *map(np.float32, values))
-    map_row_ranges(update_range, muon_mask, blocks, weights.numpy().reshape(blocks.shape))
-
-
 @compile_kernel("void(f4, f4[::1], f4[::1], f4[::1])")
 def predict_range(
     step_count: float, previous: np.ndarray, weights: np.ndarray, output: np.ndarray
 ) -> None:
+    """Extrapolate the last update to the step that will apply the gradient of `output`."""
     for index in range(len(weights)):
         output[index] = weights[index] + (weights[index] - previous[index]) * step_count
-
-
-def predict_weights(scalars: StepScalars, previous: Tensor, weights: Tensor) -> Tensor:
-    """Extrapolate the last update to the step that will apply the gradient of the result."""
-    if scalars.prediction_step_count == 0:
-        return weights
-    output = allocate_floats(len(weights))
-    predict_part = functools.partial(predict_range, np.float32(scalars.prediction_step_count))
-    map_row_ranges(predict_part, previous.numpy(), weights.numpy(), output.numpy())
-    return output

@@ -16,6 +16,7 @@ from stagewise.codecs.floats import view_bytes
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats, fill_with_zeros
 from stagewise.protocol.parts import Buffer
+from stagewise.training.moments import Moments
 from stagewise.training.replay import StateTensors, decode_update_log, replay_update
 from stagewise.training.state import StageState, StateError, create_state
 
@@ -81,7 +82,8 @@ class StateBuilder:
         self._check_snapshot()
         if (last_version := max(self._range_starts)) > self._version:
             raise StateError(f"the snapshot needs the update logs up to version {last_version}")
-        state = create_state(version := self._version, *self._tensors)
+        weights, first, second, replica = self._tensors
+        state = create_state(version := self._version, weights, Moments(first, second), replica)
         if self._hashes not in (None, (state.weights_hash, state.replica_hash)):
             raise StateError(f"the replay of version {version} does not match the logged hashes")
         return state
@@ -146,8 +148,9 @@ def rebuild_state(layout: StageLayout, snapshot: Buffer, logs: Iterable[Buffer])
 
 
 def _encode_range(state: StageState, start: int) -> Buffer:
-    tensors = state.weights, state.first_moment, state.second_moment, state.replica
-    parts = [tensor[start : start + RANGE_SIZE] for tensor in tensors]
+    stop = min(start + RANGE_SIZE, len(state.weights))
+    moments = state.moments.compute_range(start, stop)
+    parts = [state.weights[start:stop], *moments, state.replica[start:stop]]
     is_zero = [not (part[0] or part.numpy().view(np.uint32).any()) for part in parts]
     zero_mask = sum(value << index for index, value in enumerate(is_zero))
     header = _RANGE_HEADER.pack(state.version, len(parts[0]), zero_mask)

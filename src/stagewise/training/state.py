@@ -6,6 +6,7 @@ so a snapshot and the logs after it reproduce a state bit for bit, on any CPU an
 configuration.
 """
 
+import functools
 import math
 from dataclasses import dataclass
 from typing import Literal
@@ -24,16 +25,18 @@ from stagewise.numerics.buffers import (
     concatenate_buffers,
     fill_with_zeros,
 )
+from stagewise.numerics.parallel import map_row_ranges
 from stagewise.protocol.parts import MIN_SHARED_BYTES, encode_parts
+from stagewise.training.moments import Moments, PendingGradient
 from stagewise.training.muon import create_muon_mask, orthogonalize_matrices
 from stagewise.training.optimizer import (
     StepScalars,
     compute_scalars,
-    predict_weights,
-    update_moments,
-    update_weights,
+    list_moment_coefficients,
+    list_weight_coefficients,
 )
-from stagewise.training.update_codec import DIRECTION_FIELD, GRADIENT_FIELD, UpdateCodec, ValueType
+from stagewise.training.step_kernels import apply_direction, log_gradient
+from stagewise.training.update_codec import LoggedFields, UpdateCodec, ValueType
 
 _LOG_MARGIN_BYTES = 4096
 """Room for the short fields on each side of a log's gradient."""
@@ -49,10 +52,9 @@ class StageState:
 
     version: int
     weights: Tensor
-    first_moment: Tensor
-    second_moment: Tensor
+    moments: Moments
     replica: Tensor
-    """What the workers compute on: an approximation of `predict_weights`."""
+    """What the workers compute on: an approximation of `predict_range`."""
     weights_hash: str
     replica_hash: str
 
@@ -81,14 +83,10 @@ class UpdateLog(msgspec.Struct):
     """Empty for the `float32` codec, whose replica is the predicted weights."""
 
 
-def create_state(
-    version: int, weights: Tensor, first_moment: Tensor, second_moment: Tensor, replica: Tensor
-) -> StageState:
+def create_state(version: int, weights: Tensor, moments: Moments, replica: Tensor) -> StageState:
     weights_hash = hash_weights(weights)
     replica_hash = weights_hash if replica is weights else hash_weights(replica)
-    return StageState(
-        version, weights, first_moment, second_moment, replica, weights_hash, replica_hash
-    )
+    return StageState(version, weights, moments, replica, weights_hash, replica_hash)
 
 
 def create_initial_state(layout: StageLayout, config: RunConfig) -> StageState:
@@ -96,7 +94,7 @@ def create_initial_state(layout: StageLayout, config: RunConfig) -> StageState:
     weights = create_initial_weights(layout, config.training.seed)
     replica = ReplicaCodec(layout, config.compression.weights).create_replica(weights)
     first_moment, second_moment = (fill_with_zeros(allocate_floats(len(weights))) for _ in range(2))
-    return create_state(0, weights, first_moment, second_moment, replica)
+    return create_state(0, weights, Moments(first_moment, second_moment), replica)
 
 
 def apply_gradient(
@@ -118,16 +116,18 @@ def apply_gradient(
     weights, codec = gradient_sum, ReplicaCodec(layout, config.compression.weights)
     mask = create_muon_mask(layout, scalars.uses_muon)
     update_codec = UpdateCodec(value_type, mask, len(weights))
+    moments = state.moments.compute_tensors()  # It releases the previous log.
     size = update_codec.payload_size + (0 if codec.name == "float32" else codec.delta_size)
     buffer = allocate_bytes(size + 2 * _LOG_MARGIN_BYTES)
     payload = buffer[_LOG_MARGIN_BYTES:][: update_codec.payload_size]
-    moments = _run_optimizer(state, layout, scalars, update_codec, payload, weights)
-    replica = predict_weights(scalars, state.weights, weights)
+    fields = update_codec.view_fields(payload)
+    replica = _run_optimizer(state, layout, scalars, fields, weights)
     delta = codec.encode_delta(replica, state.replica)
     if codec.name != "float32":
         del replica  # The next allocation reuses its memory.
         replica = codec.apply_delta(state.replica, delta)
-    result = create_state(state.version + 1, weights, *moments, replica)
+    new_moments = Moments(*moments, PendingGradient(scalars, fields))
+    result = create_state(state.version + 1, weights, new_moments, replica)
     log = UpdateLog(
         format_version=2,
         version=result.version,
@@ -159,21 +159,19 @@ def _run_optimizer(
     state: StageState,
     layout: StageLayout,
     scalars: StepScalars,
-    codec: UpdateCodec,
-    payload: np.ndarray,
+    fields: LoggedFields,
     buffer: Tensor,
-) -> tuple[Tensor, Tensor]:
-    """Replace the gradient in `buffer` by the new weights, and log it. Return the moments."""
-    mask = create_muon_mask(layout, scalars.uses_muon)
-    blocks = buffer.numpy().reshape(len(mask), -1)
-    codec.encode_field(GRADIENT_FIELD, blocks, payload)
-    codec.decode_field(GRADIENT_FIELD, payload, blocks)
-    moments = update_moments(scalars, mask, blocks, state.first_moment, state.second_moment)
+) -> Tensor:
+    """Replace the gradient in `buffer` by the new weights, and log it. Return their prediction."""
+
+    def view_blocks(*tensors: Tensor) -> list[np.ndarray]:
+        return [flat.numpy().reshape(len(fields.muon_mask), -1) for flat in tensors]
+
+    log_range = functools.partial(log_gradient, list_moment_coefficients(scalars))
+    map_row_ranges(log_range, *fields, *view_blocks(buffer, *state.moments.compute_tensors()))
     if scalars.uses_muon:
-        orthogonalize_matrices(
-            layout, buffer.numpy(), allows_integers=codec.value_type != "float32"
-        )
-        codec.encode_field(DIRECTION_FIELD, blocks, payload)
-        codec.decode_field(DIRECTION_FIELD, payload, blocks)
-    update_weights(scalars, mask, blocks, state.weights)
-    return moments
+        orthogonalize_matrices(layout, buffer.numpy(), allows_integers=fields.codes.size > 0)
+    predicted = allocate_floats(len(buffer)) if scalars.prediction_step_count else buffer[:0]
+    apply_range = functools.partial(apply_direction, list_weight_coefficients(scalars))
+    map_row_ranges(apply_range, *fields, *view_blocks(buffer, state.weights, predicted))
+    return predicted if scalars.prediction_step_count else buffer

@@ -6,15 +6,13 @@ then one byte for each parameter: 8 bits of gradient under AdamW, or 4 bits of g
 of direction under Muon. See journal/update-log.md.
 """
 
-import functools
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numba import types
 
 from stagewise.codecs.floats import FLOAT_TYPES, decode_floats
 from stagewise.jit import compile_kernel, create_input_type
-from stagewise.numerics.parallel import map_row_ranges
 
 ValueType = Literal["float32", "bfloat16", "int8"]
 """Only logs of format version 1 have `bfloat16`."""
@@ -27,9 +25,10 @@ _HASH_MULTIPLIER = 0x9E3779B1
 
 
 @compile_kernel("void(i8, b1[::1], f4[:, ::1], u2[:, ::1], u1[:, ::1])")
-def _encode_range(
+def encode_range(
     field: int, muon_mask: np.ndarray, values: np.ndarray, bounds: np.ndarray, codes: np.ndarray
 ) -> None:
+    """The gradient must be encoded before the direction."""
     indices = range(values.shape[1])
     for block in range(len(values)):
         if field == DIRECTION_FIELD and not muon_mask[block]:
@@ -74,8 +73,18 @@ def decode_range(
             values[block, index] = np.float32(level) * spacing
 
 
+class LoggedFields(NamedTuple):
+    """By block. Either `bounds` and `codes`, or `gradient` and `direction`, have no columns."""
+
+    muon_mask: np.ndarray
+    bounds: np.ndarray
+    codes: np.ndarray
+    gradient: np.ndarray
+    direction: np.ndarray
+
+
 class UpdateCodec:
-    """Converts between a stage's values, as float32 blocks, and one field of a uint8 payload."""
+    """The arrangement of the fields in a payload."""
 
     def __init__(self, value_type: ValueType, muon_mask: np.ndarray, value_count: int) -> None:
         self.value_type = value_type
@@ -86,34 +95,26 @@ class UpdateCodec:
         else:
             self.payload_size = self._field_count * FLOAT_TYPES[value_type].itemsize * value_count
 
-    def encode_field(self, field: int, blocks: np.ndarray, payload: np.ndarray) -> None:
-        """The gradient must be encoded before the direction."""
-        if self.value_type == "int8":
-            encode_range = functools.partial(_encode_range, field)
-            map_row_ranges(encode_range, self._muon_mask, blocks, *self._split_payload(payload))
-        else:
-            payload.view(np.float32).reshape(-1, *blocks.shape)[field] = blocks
+    def view_fields(self, payload: np.ndarray) -> LoggedFields:
+        """`payload` is an aligned uint8 array, of the type `int8` or `float32`."""
+        if self.value_type != "int8":
+            return self._split_floats(payload.view(np.float32))
+        mask = self._muon_mask
+        bounds, codes = np.split(payload, [BOUND_BYTES_PER_BLOCK * len(mask)])
+        fields = bounds.view(np.uint16).reshape(-1, 2), codes.reshape(len(mask), -1)
+        return LoggedFields(mask, *fields, *[np.empty((len(mask), 0), np.float32)] * 2)
 
-    def decode_field(self, field: int, payload: np.ndarray, blocks: np.ndarray) -> None:
-        """Round `blocks` as `encode_field` has stored them in `payload`."""
-        if self.value_type == "int8":
-            decode_part = functools.partial(decode_range, field)
-            map_row_ranges(decode_part, self._muon_mask, blocks, *self._split_payload(payload))
+    def read_fields(self, payload: memoryview) -> LoggedFields:
+        """Like `view_fields`, for a payload in a log, which may be unaligned."""
+        if self.value_type != "int8":
+            return self._split_floats(decode_floats(payload, self.value_type).numpy())
+        fields = self.view_fields(np.frombuffer(payload, np.uint8))
+        return fields._replace(bounds=fields.bounds.copy())
 
-    def view_fields(self, payload: memoryview) -> tuple[np.ndarray, ...]:
-        """Return the bounds, codes, gradient and direction by block. Absent ones are empty."""
+    def _split_floats(self, values: np.ndarray) -> LoggedFields:
         shape = len(self._muon_mask), 0
         bounds, codes, absent = (
             np.empty(shape, item) for item in (np.uint16, np.uint8, np.float32)
         )
-        if self.value_type == "int8":
-            bounds, codes = self._split_payload(np.frombuffer(payload, np.uint8))
-            return bounds.copy(), codes, absent, absent  # A payload in a log may be unaligned.
-        values = decode_floats(payload, self.value_type).numpy()
         gradient, *rest = values.reshape(self._field_count, shape[0], -1)
-        return bounds, codes, gradient, rest[0] if rest else absent
-
-    def _split_payload(self, payload: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        block_count = len(self._muon_mask)
-        bounds, codes = np.split(payload, [BOUND_BYTES_PER_BLOCK * block_count])
-        return bounds.view(np.uint16).reshape(block_count, 2), codes.reshape(block_count, -1)
+        return LoggedFields(self._muon_mask, bounds, codes, gradient, rest[0] if rest else absent)

@@ -21,8 +21,8 @@ from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import compute_checkpoint_fingerprint
 from stagewise.model.layout import StageLayout
 from stagewise.model.metadata import encode_checkpoint_metadata, read_checkpoint_metadata
+from stagewise.numerics.buffers import concatenate_buffers
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import (
     AttemptId,
     BlobId,
@@ -32,6 +32,7 @@ from stagewise.protocol.records import (
     StageCommit,
 )
 from stagewise.protocol.settings import hash_config
+from stagewise.storage.blob_buffer import ChunkList
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.storage.blobs import BlobStore, create_blob_id
@@ -115,7 +116,7 @@ class StageStorage:
         return state
 
     async def load_detector(self, blob_id: BlobId | None) -> bytes | None:
-        return None if blob_id is None else bytes(await self._blobs.fetch_blob(blob_id))
+        return None if blob_id is None else await self._blobs.fetch_blob(blob_id)
 
     async def store_detector(
         self, attempt: AttemptId, detector: bytes, backup: str | None
@@ -259,20 +260,29 @@ class StageStorage:
 
     async def _replay_chain(self, stored: StoredStage) -> StateBuilder:
         """Overlap the downloads or reads of the logs with their replay."""
-        blobs, reads = self._blobs, deque[asyncio.Task[Buffer]]()
-        new_reads = (asyncio.create_task(blobs.fetch_blob(blob_id)) for blob_id in stored.updates)
+        blobs, reads = self._blobs, deque[asyncio.Task[ChunkList]]()
+        new_reads = (
+            asyncio.create_task(blobs.stream_blob(key, ChunkList)) for key in stored.updates
+        )
         try:
             reads.extend(itertools.islice(new_reads, REPLAY_READ_COUNT))
             builder = await blobs.stream_blob(stored.snapshot, lambda: StateBuilder(self._layout))
             while reads:
-                log = await reads.popleft()
+                chunks = await reads.popleft()
                 reads.extend(itertools.islice(new_reads, 1))
-                await self._host.run_blocking(builder.replay_log, log)
-                retained_count = self._config.training.max_steps_in_flight + 1
-                self.delta_history = extend_history(self.delta_history, log, retained_count)
+                self.delta_history = await self._host.run_blocking(
+                    self._replay_log, builder, chunks
+                )
         finally:
             cancel_tasks(reads)
         return builder
+
+    def _replay_log(self, builder: StateBuilder, chunks: ChunkList) -> DeltaHistory:
+        log = concatenate_buffers(chunks)
+        chunks.clear()
+        builder.replay_log(log)
+        retained_count = self._config.training.max_steps_in_flight + 1
+        return extend_history(self.delta_history, log, retained_count)
 
     def _choose_expiry(self, ledger: LedgerState) -> int:
         """Double the lifetime if the last snapshot expired before its adoption."""

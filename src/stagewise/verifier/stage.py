@@ -111,6 +111,7 @@ class Stage:
             raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
         start_time = asyncio.get_running_loop().time()
         attempt.release_uploads()
+        self._prepared = None  # Its attempt was refused.
         attempt.reduction.gradient_sum = None  # `apply_gradient` overwrites it.
         arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
         update = await run_blocking(apply_gradient, *arguments, request.gradient_divisor)
@@ -126,6 +127,9 @@ class Stage:
         accepted_counts = attempt.count_contributions()
         audited_counts = attempt.reduction.audited_counts
         contributors, auditors = tuple(sorted(accepted_counts)), tuple(sorted(audited_counts))
+        if later_ids := [key for key in self._attempts if key > request.attempt]:
+            # The store leaves the cores idle.
+            self._attempts[min(later_ids)].reduction.running_sum.start_batches()
         commit = await self._storage.store_step(
             ledger, update, detector_state, request.attachments, contributors
         )

@@ -87,8 +87,9 @@ class ReferenceChecker:
         torch.nn.utils.clip_grad_norm_(replicas, self._config.optimizer.max_gradient_norm)
         for index, (old, new) in enumerate(zip(self._states, states, strict=True)):
             expected = self._run_optimizer(index, replicas[index].grad)
+            old_tensors, new_tensors = _collect_tensors(old), _collect_tensors(new)
             for name, values in expected.items():
-                error = (getattr(new, name) - values).norm() / (getattr(old, name) - values).norm()
+                error = (new_tensors[name] - values).norm() / (old_tensors[name] - values).norm()
                 if not error <= (_WEIGHT_TOLERANCE if name == "weights" else _TOLERANCE):
                     raise ViolationError(
                         "P1",
@@ -108,6 +109,12 @@ class ReferenceChecker:
     def _run_optimizer(self, stage_index: int, gradient: Tensor | None) -> dict[str, Tensor]:
         assert gradient is not None
         state, layout = self._states[stage_index], create_layout(self._config.model, stage_index)
-        tensors = state.weights.clone(), state.first_moment.clone(), state.second_moment.clone()
+        expected = {name: values.clone() for name, values in _collect_tensors(state).items()}
+        tensors = expected["weights"], expected["first_moment"], expected["second_moment"]
         run_reference_step(layout, self._config, state.version, gradient.float(), tensors)
-        return {"first_moment": tensors[1], "second_moment": tensors[2], "weights": tensors[0]}
+        return expected
+
+
+def _collect_tensors(state: StageState) -> dict[str, Tensor]:
+    first, second = state.moments.compute_range(0, len(state.weights))
+    return {"first_moment": first, "second_moment": second, "weights": state.weights}

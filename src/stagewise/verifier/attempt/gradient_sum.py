@@ -45,7 +45,8 @@ def _append_upload(uploads: list[DecoderOperands], operands: DecoderOperands) ->
 
 @compile_kernel(
     types.void(
-        _UPLOADS_TYPE, COMPONENTS_TYPE, types.float32[::1], *[types.int64] * 2, types.float32[::1]
+        *(_UPLOADS_TYPE, COMPONENTS_TYPE, types.float32[::1], types.int64, types.int64),
+        *(types.float32[::1], types.float32),
     )
 )
 def _sum_tiles(
@@ -55,8 +56,12 @@ def _sum_tiles(
     size: int,
     start: int,
     sums: np.ndarray,
+    sum_factor: float,
 ) -> None:
-    """Sum a group of tiles in the layout of the codes, and transpose only their sum."""
+    """Sum a group of tiles in the layout of the codes, and transpose only their sum.
+
+    The result includes `sum_factor` times `sums`, which is not read if that is 0.
+    """
     tile_size = size * TILE_BLOCK_COUNT
     buffer = allocate_padded((GROUP_TILE_COUNT + 3) * size, TILE_BLOCK_COUNT)
     flat = buffer.reshape(-1)
@@ -74,8 +79,12 @@ def _sum_tiles(
         for offset in range(tile_count):
             transpose_tile(flat, slice_rows(tiles, offset * size, size))
             target = group[offset * tile_size :][:tile_size]
-            for index in range(len(target)):
-                target[index] = flat[index]
+            if sum_factor:
+                for index in range(len(target)):
+                    target[index] = flat[index] + target[index] * sum_factor
+            else:
+                for index in range(len(target)):
+                    target[index] = flat[index]
         add_components(components, factors, start + first, group)
         for index, operands in enumerate(uploads):
             if not operands[2]:
@@ -96,9 +105,14 @@ def compute_upload_factors(
 
 
 def sum_uploads(
-    layout: StageLayout, decoders: Sequence[GradientDecoder], factors: np.ndarray
+    layout: StageLayout,
+    decoders: Sequence[GradientDecoder],
+    factors: np.ndarray,
+    addend: tuple[Tensor, float] | None = None,
 ) -> Tensor:
-    total, size = allocate_floats(layout.parameter_count), select_gradient_block_size(layout)
+    """`addend` is an earlier sum and its factor. The result overwrites it."""
+    total, sum_factor = addend or (allocate_floats(layout.parameter_count), 0.0)
+    size = select_gradient_block_size(layout)
     values, stride = total.numpy(), TASK_TILE_COUNT * TILE_BLOCK_COUNT * size
     spans, component_size = list_spans(layout)
     components = spans, np.zeros((len(decoders), component_size), np.float32)
@@ -109,10 +123,12 @@ def sum_uploads(
         uploads = _create_upload_list()  # Threads would contend for shared reference counts.
         for decoder in decoders:
             _append_upload(uploads, decoder.operands)
-        _sum_tiles(uploads, components, factors, size, start, values[start : start + stride])
+        sums = values[start : start + stride]
+        _sum_tiles(uploads, components, factors, size, start, sums, sum_factor)
 
     starts = [(start,) for start in range(0, len(values), stride)]
-    map_tasks(sum_range, starts, get_task_thread_count(len(decoders) * layout.parameter_count))
+    value_count = (len(decoders) + bool(addend)) * layout.parameter_count
+    map_tasks(sum_range, starts, get_task_thread_count(value_count))
     return total
 
 

@@ -8,17 +8,13 @@ from collections.abc import Container, Iterable
 from torch import Tensor
 
 from stagewise.detection.uploads.magnitude import flag_large_uploads
-from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.payloads import get_content
 from stagewise.protocol.trusted import AuditReport, Direction, ReduceReport
-from stagewise.verifier.attempt.gradient_sum import (
-    compute_squared_norm,
-    compute_upload_factors,
-    sum_uploads,
-)
-from stagewise.verifier.attempt.inspection import Inspection, create_decoder
+from stagewise.verifier.attempt.gradient_sum import compute_squared_norm
+from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.known_answers import KnownLosses
+from stagewise.verifier.attempt.running_sum import RunningSum
 from stagewise.verifier.attempt.share_check import ShareCheck
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.uploads import Uploads
@@ -35,7 +31,13 @@ class Reduction:
         self._shares = shares
         self._tasks = shares.tasks
         self.auditors = auditors
-        self.uploads = Uploads(shares, auditors, inspection)
+        self.uploads = uploads = Uploads(shares, auditors, inspection)
+        self.running_sum = RunningSum(
+            self._tasks.host,
+            self._tasks.codecs,
+            lambda: [check.upload for check in uploads.list_accepted()],
+        )
+        uploads.on_acceptance = self.running_sum.add_accepted_uploads
         self._known_losses = KnownLosses(shares, auditors, inspection)
         self._held_out: list[WorkItem] = []
         self._held_out_auditor_count = 0
@@ -78,6 +80,7 @@ class Reduction:
         self.gradient_sum = None
         self.audit_unused_work(set(self.admitted))
         uploads.cover_work(self.admitted)
+        self.running_sum.start_batches()
         asked_ids: set[int] = set()
         await self._wait_for_verdicts()
         # A review can give a strike or an eviction, after which earlier verdicts need more reviews.
@@ -101,6 +104,7 @@ class Reduction:
     ) -> AuditReport:
         """Audit all work of a refused attempt, as far as the timeout allows."""
         self.uploads.cancel_uploads()
+        self.running_sum.discard_sum()
         work_items = [self._shares.work_items[index] for index in admitted]
         self._audit_shares(work_items, self.auditors.count_routine_auditors())
         self.audit_unused_work(())
@@ -116,6 +120,7 @@ class Reduction:
 
     def cancel_tasks(self) -> None:
         self.uploads.cancel_uploads()
+        self.running_sum.discard_sum()
         self._known_losses.cancel_check()
         self.auditors.cancel_audits()
 
@@ -210,6 +215,7 @@ class Reduction:
         squared_norm = loss_sum = 0.0
         if not rejected:
             self._known_losses.require_right_answer()
+            await self.running_sum.stop_batches()
             self.gradient_sum, squared_norm, loss_sum = await tasks.host.run_blocking(
                 self._compute_sums
             )
@@ -244,15 +250,7 @@ class Reduction:
 
     def _compute_sums(self) -> tuple[Tensor, float, float]:
         """Return the sum of the uploads, its squared norm, and the sum of the admitted losses."""
-        codecs = self._tasks.codecs
-        uploads = [check.upload for check in self.uploads.list_accepted()]
-        thread_count = get_task_thread_count(codecs.layout.parameter_count)
-        decoders = map_tasks(create_decoder, [(codecs, item) for item in uploads], thread_count)
-        factors = compute_upload_factors(
-            [codecs.get_gradient_codec(upload.upload_format.codec) for upload in uploads],
-            [len(upload.share) for upload in uploads],
-        )
-        total, loss_sum = sum_uploads(codecs.layout, decoders, factors), 0.0
+        codecs, total, loss_sum = self._tasks.codecs, self.running_sum.complete_sum(), 0.0
         if codecs.layout.is_last:
             loss_sum = float(self._decode_losses(self.admitted).sum())
         return total, compute_squared_norm(codecs.layout, total), loss_sum

@@ -6,7 +6,7 @@ and never subtracted. That also makes it safe to collect uploads early, for the 
 """
 
 import asyncio
-from collections.abc import Collection, Coroutine, Sequence
+from collections.abc import Callable, Collection, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -45,6 +45,7 @@ class Uploads:
         self._entries: list[_Entry] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._redo_worker_count = REDO_WORKER_COUNT
+        self.on_acceptance: Callable[[], None] = lambda: None
 
     def list_accepted(self) -> list[ShareCheck]:
         return [entry.check for entry in self._entries if entry.check and entry.is_accepted]
@@ -127,6 +128,7 @@ class Uploads:
         match verdict:
             case Verdict.ACCEPT:
                 entry.is_accepted = True
+                self.on_acceptance()
             case Verdict.REDO_UPLOAD:
                 self._redo_upload(entry)
             case Verdict.REJECT:
