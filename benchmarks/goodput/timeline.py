@@ -20,6 +20,7 @@ import msgspec
 
 from benchmarks.goodput import goodput
 from stagewise.cli.main import main as run_command
+from stagewise.codecs.gradient import RELATIVE_ERRORS
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.messages import NodeSpec
@@ -50,6 +51,8 @@ class Event(msgspec.Struct, array_like=True):
     """The predicted seconds of each of `RESOURCES`."""
     upload_bits: float = 0.0
     """For each parameter."""
+    upload_variance: float = 0.0
+    """Of the codec's noise, relative to the signal."""
 
 
 def record_events(add_event: Callable[[Event], object], get_time: Callable[[], float]) -> None:
@@ -73,6 +76,7 @@ def record_events(add_event: Callable[[Event], object], get_time: Callable[[], f
             size = upload_sizes[message.upload_format.codec]
             event.microbatch_count = len(message.microbatches)
             event.upload_bits = 8 * size / layout.parameter_count
+            event.upload_variance = RELATIVE_ERRORS[message.upload_format.codec] ** 2
         add_event(event)
 
     def record_late_worker(pool: WorkerPool, link) -> None:
@@ -125,10 +129,11 @@ class Timeline:
         self._events = [event for event in events if event.attempt_number in self._numbers]
 
     def summarize_events(self) -> dict[str, float]:
-        """The coarsest uploads dominate the noise, and so the harmonic mean of their bits."""
+        """The variance is that of the sum, which weights each upload by its precision."""
         uploads = [event for event in self._events if event.upload_bits]
         bits = [event.upload_bits for event in uploads]
         weights = [event.microbatch_count for event in uploads]
+        variances = [1 + event.upload_variance for event in uploads]
         hop_seconds = statistics.mean(
             event.end_time - event.start_time
             for event in self._events
@@ -136,6 +141,7 @@ class Timeline:
         )
         return {
             "upload_bits": round(statistics.harmonic_mean(bits, weights), 2),
+            "upload_variance": round(statistics.harmonic_mean(variances, weights) - 1, 3),
             "hop_seconds": round(self._time_scale * hop_seconds, 2),
             "late_worker_count": sum(event.name == LATE_EVENT_NAME for event in self._events),
         }

@@ -43,10 +43,10 @@ def test_removed_worker_is_never_drawn():
     assert router.draw_worker() is None
 
 
-def test_codec_is_the_most_precise_that_fits():
+def test_codec_has_the_nearest_size():
     sizes = {"int1": 100, "int2": 200, "int4": 400}
-    chosen = [choose_gradient_codec(sizes, max_size) for max_size in (10, 250, 9999)]
-    assert chosen == ["int1", "int2", "int4"]
+    chosen = [choose_gradient_codec(sizes, size) for size in (10, 160, 290, 9999)]
+    assert chosen == ["int1", "int2", "int2", "int4"]
 
 
 def test_complete_share_gets_no_further_task():

@@ -13,6 +13,7 @@ from stagewise.coordinator.guests import collect_oversized_stages, plan_guest_mo
 from stagewise.protocol.records import WorkerMove
 from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.verifier.scheduling.budget import compute_mean_uplink
 
 SHORTAGE_FRACTION = 0.85
 """A stage with less than this fraction of the mean capacity is short."""
@@ -146,14 +147,14 @@ class WorkerCensus:
 
 
 def compute_typical_uplink(reports: Sequence[StageReport | None]) -> float | None:
-    """Return the median bytes per second of the workers with admitted work."""
+    """Return the mean bytes per second of the workers with admitted work."""
     uplinks = [
         worker.uplink_bits_per_second / 8
         for report in filter(None, reports)
         for worker in report.workers
         if worker.state == "active" and worker.uplink_bits_per_second
     ]
-    return statistics.median_high(uplinks) if uplinks else None
+    return compute_mean_uplink(uplinks) if uplinks else None
 
 
 @dataclass

@@ -56,7 +56,7 @@ class Plan(StageMessage, frozen=True):
     held_out_count: int = 0
     """The microbatches after those of `sample_ids`. They have only a forward pass."""
     typical_uplink: float | None = None
-    """The median over all stages' workers with admitted work, in bytes per second."""
+    """The mean over all stages' workers with admitted work, in bytes per second."""
 
 
 class HandOff(StageMessage, frozen=True):

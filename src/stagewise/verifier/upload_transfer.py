@@ -1,7 +1,8 @@
 """Fetches the bytes of a claimed upload from its claimant, and from the auditors that share them.
 
-An auditor with the claimed digest has computed the same bytes. While its uplink is idle, it takes
-over parts from the end of the claimant's queue. See journal/shared-uploads.md.
+An auditor with the claimed digest has computed the same bytes. It takes over parts from the end of
+the claimant's queue, unless it has an upload of its own that is as old.
+See journal/shared-uploads.md.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ class UploadTransfer:
     def __init__(self, tasks: StageTasks, source: WorkerLink, claim: UploadClaim) -> None:
         """`source` is the claimant, or an auditor that has sent the same digest."""
         self._tasks = tasks
+        self.attempt_number = tasks.attempt.number
         self._source = source
         self._claim = claim
         self._size = tasks.codecs.get_gradient_codec(claim.upload_format.codec).payload_size
@@ -88,9 +90,10 @@ class UploadTransfer:
             self._add_strike(worker_id)
         self._payload, self._received = memoryview(b""), []
 
-    def get_priority(self) -> tuple[int, float]:
-        """The oldest attempt comes first, and then the transfer that would end last."""
-        return self._tasks.attempt.number, -self._predict_remaining_seconds()
+    def predict_remaining_seconds(self) -> float:
+        """Return the time of the parts that are not requested yet, on the uplink of `source`."""
+        size = self._size if self._unassigned else self._source.count_queued_bytes(self._requests)
+        return size / self._source.timing.uplink
 
     def request_spare_part(self, link: WorkerLink) -> bool:
         """Request one part from the auditor, or return False if it would not arrive sooner."""
@@ -100,7 +103,7 @@ class UploadTransfer:
         seconds += timing.speed.sum_slowness([RequestKind.TRANSFER])  # Its deadlines allow that.
         if not self._is_running or link not in self._auditors or link.is_overdue:
             return False
-        if seconds >= self._predict_remaining_seconds() or not (part := self._take_part(size)):
+        if seconds >= self.predict_remaining_seconds() or not (part := self._take_part(size)):
             return False
         return not self._request_part(link, part).done()
 
@@ -111,11 +114,6 @@ class UploadTransfer:
             for worker_id, part in self._received
             if bytes(received[part.start : part.stop]) != bytes(expected[part.start : part.stop])
         }
-
-    def _predict_remaining_seconds(self) -> float:
-        """Return the time of the parts that are not requested yet, on the uplink of `source`."""
-        size = self._size if self._unassigned else self._source.count_queued_bytes(self._requests)
-        return size / self._source.timing.uplink
 
     def _take_part(self, max_size: int) -> range:
         unassigned = self._unassigned

@@ -23,7 +23,7 @@ from stagewise.storage.footprint import (
     estimate_upload_bytes,
 )
 from stagewise.transport.link import MEGABIT, LinkProfile, draw_worker_link
-from stagewise.verifier.scheduling.budget import BUDGET_CODEC, MAX_UPLINK_RATIO
+from stagewise.verifier.scheduling.budget import BUDGET_BITS, MAX_BUDGET_RATIO, compute_mean_uplink
 from stagewise.worker.costs import count_pass_flops
 
 SMALLEST_CODEC = "int0.5"
@@ -99,9 +99,9 @@ class _Stage:
         """The workers that compute each microbatch."""
         self._pass_seconds = count_pass_flops(layout) / 1e9 / (config.local.worker_gflops or 1e9)
 
-    def compute_contributor_bytes(self, auto_codec: str) -> float:
+    def compute_contributor_bytes(self, auto_bytes: float) -> float:
         """Return the results of a mean share, and one upload."""
-        return self._result_bytes / len(self._active) + self._compute_upload_bytes(auto_codec)
+        return self._result_bytes / len(self._active) + self._compute_upload_bytes(auto_bytes)
 
     def compute_worker_seconds(self) -> dict[str, float]:
         count, worker_count = self._microbatch_count, len(self._links)
@@ -110,7 +110,7 @@ class _Stage:
         downlink = sum(link.downlink_bits_per_second for link in self._links) / 8
         uplink = statistics.mean(self.uplinks)
         return {
-            "uplinks": self.compute_contributor_bytes(SMALLEST_CODEC) / uplink,
+            "uplinks": self.compute_contributor_bytes(0) / uplink,
             "downlinks": self._compute_download_bytes() / downlink,
             "devices": (pass_count / worker_count + ENCODING_PASS_COUNT) * self._pass_seconds,
         }
@@ -125,11 +125,11 @@ class _Stage:
         )
 
     def compute_traffic(self, typical_uplink: float, budget_bytes: float) -> dict[str, Traffic]:
-        """A contributor on `typical_uplink` uploads `budget_bytes`, and a faster one more."""
+        """Contributors with a mean of `typical_uplink` upload `budget_bytes`, and faster more."""
         sizes, model, relay_count = self._sizes, self.layout.model, self._scenario.relays_per_stage
-        smallest, largest = self._compute_upload_bytes(SMALLEST_CODEC), sizes.upload
-        ratios = (min(uplink / typical_uplink, MAX_UPLINK_RATIO) for uplink in self.uplinks)
-        uploads = sum(min(max(ratio * budget_bytes, smallest), largest) for ratio in ratios)
+        smallest, largest = self._compute_upload_bytes(0), sizes.upload
+        ratio = min(compute_mean_uplink(self.uplinks) / typical_uplink, MAX_BUDGET_RATIO)
+        uploads = len(self.uplinks) * min(max(ratio * budget_bytes, smallest), largest)
         stored = sizes.update + sizes.snapshot / self._config.storage.snapshot_interval_steps
         count = len(self._links)
         worker = Traffic(
@@ -152,10 +152,10 @@ class _Stage:
         verifier = _add_traffic([state, Traffic(table, 0)])
         return {"verifier": verifier, "relay": relay, "worker": worker}
 
-    def _compute_upload_bytes(self, auto_codec: str) -> float:
-        codec = self._config.compression.weight_gradient
-        name = auto_codec if codec == "auto" else codec
-        return estimate_upload_bytes(name, self.layout)
+    def _compute_upload_bytes(self, auto_bytes: float) -> float:
+        if (codec := self._config.compression.weight_gradient) != "auto":
+            return estimate_upload_bytes(codec, self.layout)
+        return max(auto_bytes, estimate_upload_bytes(SMALLEST_CODEC, self.layout))
 
     def _compute_download_bytes(self) -> float:
         return self._copy_count * self._operand_bytes + len(self._links) * self._sizes.delta
@@ -167,11 +167,11 @@ def compute_roofline(config: RunConfig, scenario: Scenario, seed: int) -> Roofli
     stages = [_Stage(config, scenario, index, seed) for index in range(config.model.stage_count)]
     middle, by_stage = stages[len(stages) // 2], [item.compute_worker_seconds() for item in stages]
     busy = {name: max(seconds[name] for seconds in by_stage) for name in by_stage[0]}
-    uplink = statistics.median(uplink for stage in stages for uplink in stage.uplinks)
+    uplink = compute_mean_uplink([uplink for stage in stages for uplink in stage.uplinks])
+    budget_bytes = BUDGET_BITS / 8 * middle.layout.parameter_count
     # `uplinks` has the smallest uploads. The scheduler fills them with more bits, up to this time.
-    busy["upload_budget"] = middle.compute_contributor_bytes(BUDGET_CODEC) / uplink
+    busy["upload_budget"] = middle.compute_contributor_bytes(budget_bytes) / uplink
 
-    budget_bytes = estimate_upload_bytes(BUDGET_CODEC, middle.layout)
     nodes = [stage.compute_traffic(uplink, budget_bytes) for stage in stages]
     for index in range(min(verifier_count, len(stages))):
         hosted = [item["verifier"] for item in nodes[index::verifier_count]]

@@ -12,21 +12,27 @@ from collections.abc import Collection, Mapping
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.protocol.worker import BACKWARD_PASS_COUNT
-from stagewise.verifier.scheduling.budget import BUDGET_CODEC, MAX_UPLINK_RATIO
+from stagewise.verifier.scheduling.budget import (
+    BUDGET_BITS,
+    MAX_BUDGET_RATIO,
+    compute_mean_uplink,
+    limit_uplink,
+)
 from stagewise.verifier.scheduling.routing import (
-    SELECTION_SLACK,
     choose_gradient_codec,
     compute_capacity,
     compute_delay_factor,
     limit_capacities,
 )
-from stagewise.verifier.scheduling.timing import LinkTiming, TypicalOverheads
+from stagewise.verifier.scheduling.timing import MAX_BYTES_PER_SECOND, LinkTiming, TypicalOverheads
 
 TIME_SAMPLE_COUNT = 4
 # Overheads below this multiple of the stage's median are scheduling noise.
 OVERHEAD_TOLERANCE = 3.0
 # Shorter transfers count as equal: the worker's computation takes as long.
 MIN_BUSY_SECONDS = 0.003
+POOLED_FRACTION = 0.8
+"""The part of an audited upload's size that follows the stage's uplinks, and not its claimant's."""
 
 
 class CapacityModel:
@@ -47,13 +53,15 @@ class CapacityModel:
         # The end stages get the same time as the others, although they also have the vocabulary.
         layout = codecs.layout
         layer_sizes = layout.sizes[layout.is_first : len(layout.sizes) - layout.is_last]
-        budget_size = upload_sizes.get(BUDGET_CODEC, self._min_upload_size)
-        self._budget_size = budget_size * sum(layer_sizes) / layout.parameter_count
+        max_size = max(upload_sizes.values()) * sum(layer_sizes) / layout.parameter_count
+        self._budget_size = min(BUDGET_BITS / 8 * sum(layer_sizes), max_size)
+        self._pooled_fraction = POOLED_FRACTION * config.verification.audit_fraction
         self.upload_budget_seconds = 0.0
         """For a worker with the typical uplink and the mean share."""
         self._result_seconds = 0.0
         """The time that the results of that worker take."""
-        self._max_uplink = math.inf
+        self._mean_share_size = 1.0
+        self._mean_uplink = self._reference_uplink = MAX_BYTES_PER_SECOND
         self.depth = 1
         """The number of open attempts, with the next one."""
         self.typical_uplink: float | None = None
@@ -62,24 +70,32 @@ class CapacityModel:
         """Recent times from sending the weight deltas to the first hand-off of the next step."""
 
     def set_upload_budget(self, selected: Collection[LinkTiming], free_seconds: float) -> None:
-        """Keep every uplink of the run busy for the same time in each step.
+        """Keep the uplinks of every stage busy for the same time in each step.
 
-        The typical one sends the mean share and an upload in `BUDGET_CODEC`. A slow stage thus
+        The typical one sends the mean share and an upload of `BUDGET_BITS`. A slow stage thus
         sends fewer bits instead of setting the pace, and a fast one sends more.
         """
-        median = statistics.median_high(link.uplink for link in selected)
-        uplink = self.typical_uplink or median
-        seconds = max(self._budget_size / uplink, self._min_upload_size / median)
-        share_size = self._microbatch_count / len(selected)
-        self._result_seconds = self._compute_result_size(share_size) / uplink
-        self.upload_budget_seconds = max(SELECTION_SLACK * seconds, free_seconds)
-        self._max_uplink = MAX_UPLINK_RATIO * max(self.typical_uplink or 0.0, median)
+        uplinks = [link.uplink for link in selected]
+        self._mean_uplink = compute_mean_uplink(uplinks, self.typical_uplink or 0.0)
+        uplink = self.typical_uplink or self._mean_uplink
+        seconds = max(self._budget_size / uplink, self._min_upload_size / self._mean_uplink)
+        self._mean_share_size = self._microbatch_count / len(selected)
+        self._result_seconds = self._compute_result_size(self._mean_share_size) / uplink
+        self.upload_budget_seconds = max(seconds, free_seconds)
+        self._reference_uplink = max(uplink, self._mean_uplink)
 
-    def choose_gradient_codec(self, link: LinkTiming, share_size: int) -> str:
-        """Return the codec that fills the time which the share's results have left."""
+    def choose_gradient_codec(self, link: LinkTiming, share_size: int, is_shared: bool) -> str:
+        """Return the codec that fills the time which the results have left.
+
+        If `is_shared`, auditors send parts of the upload. Equal bits then give the least noise.
+        """
         seconds = self.upload_budget_seconds + self._result_seconds
-        size = seconds * link.uplink - self._compute_result_size(share_size)
-        max_size = self.upload_budget_seconds * self._max_uplink
+        uplink = limit_uplink(link.uplink, self._reference_uplink)
+        size = seconds * uplink - self._compute_result_size(share_size)
+        pooled_size = seconds * self._mean_uplink - self._compute_result_size(self._mean_share_size)
+        pooled_size *= math.sqrt(share_size / self._mean_share_size)
+        size += is_shared * self._pooled_fraction * (pooled_size - size)
+        max_size = MAX_BUDGET_RATIO * self.upload_budget_seconds * self._reference_uplink
         return choose_gradient_codec(self._upload_sizes, min(size, max_size))
 
     def compute_upload_delay(self, link: LinkTiming) -> float:

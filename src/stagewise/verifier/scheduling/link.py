@@ -55,8 +55,10 @@ PACED_RESOURCES = {
 class SpareTransfer(Protocol):
     """An upload of another worker, of which this one can send parts."""
 
-    def get_priority(self) -> tuple[int, float]:
-        """The lowest value comes first."""
+    attempt_number: int
+
+    def predict_remaining_seconds(self) -> float:
+        """Return the time that its claimant needs for the parts that are not requested yet."""
 
     def request_spare_part(self, link: "WorkerLink") -> bool:
         """Add a request to `Queue.UPLOADS`, or return False to get no further call."""
@@ -206,7 +208,7 @@ class WorkerLink:
         return result
 
     def add_spare_transfer(self, transfer: SpareTransfer) -> None:
-        """It gets the time in which the uplink would be idle."""
+        """It gets the time in which the uplink would be idle, or would serve a later attempt."""
         if transfer not in self._spare_transfers:
             self._spare_transfers.append(transfer)
             self._advance_queues()
@@ -264,31 +266,43 @@ class WorkerLink:
     def _advance_queues(self, min_time: float = 0.0) -> None:
         """Send the bulk requests that are due. A timer for `min_time` can fire slightly early."""
         loop, next_time = asyncio.get_running_loop(), math.inf
-        now = max(loop.time(), min_time)
+        now, has_spare_time = max(loop.time(), min_time), False
         for key, queue in self._queues.items():
+            if key is Queue.UPLOADS and self._list_due_transfers():
+                has_spare_time = (send_time := self._get_send_time(key)) <= now
+                next_time = next_time if has_spare_time else min(next_time, send_time)
+                continue
             while queue and (send_time := self._get_send_time(key)) <= now:
                 self._start_request(queue.popleft())
+                if key is Queue.UPLOADS and self._list_due_transfers():
+                    return self._advance_queues(now)
             if queue:
                 next_time = min(next_time, send_time)
-        has_idle_time = bool(self._spare_transfers and not self._queues[Queue.UPLOADS])
-        if has_idle_time and (send_time := self._get_send_time(Queue.UPLOADS)) > now:
-            next_time, has_idle_time = min(next_time, send_time), False
         if self._pacing_timer is not None:
             self._pacing_timer.cancel()
         if next_time < math.inf:
             self._pacing_timer = loop.call_at(next_time, self._advance_queues, next_time)
-        if has_idle_time:
+        if has_spare_time:
             self._request_spare_part(now)
+
+    def _list_due_transfers(self) -> list[SpareTransfer]:
+        """Return the spare transfers that precede the queued parts of uploads."""
+        queue = self._queues[Queue.UPLOADS]
+        number = _get_attempt_number(queue[0]) if queue else math.inf
+        return [item for item in self._spare_transfers if item.attempt_number < number]
 
     def _request_spare_part(self, now: float) -> None:
         """The new request advances the queues too, and must find no other transfer to start."""
-        transfers, self._spare_transfers = self._spare_transfers, []
-        transfers.sort(key=lambda transfer: transfer.get_priority())
-        while transfers and not transfers[0].request_spare_part(self):
-            del transfers[0]
+        due, transfers, self._spare_transfers = (
+            self._list_due_transfers(),
+            self._spare_transfers,
+            [],
+        )
+        due.sort(key=lambda item: (item.attempt_number, -item.predict_remaining_seconds()))
+        for transfer in takewhile(lambda item: not item.request_spare_part(self), due):
+            transfers.remove(transfer)
         self._spare_transfers += transfers
-        if transfers:
-            self._advance_queues(now)
+        self._advance_queues(now)
 
     def _get_send_time(self, key: Queue) -> float:
         """The requests of a probe leave together, because its weights can expire in between."""

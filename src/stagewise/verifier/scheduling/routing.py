@@ -15,8 +15,6 @@ from collections.abc import Container, Mapping
 MAX_SHARE_RATIO = 1.75
 # Nor is it less than this multiple, so that the worker's speed is measured again.
 MIN_SHARE_RATIO = 0.1
-# A worker whose uplink is within this factor of the slowest selected one is selected too.
-SELECTION_SLACK = 1.05
 # A slow worker adds its latency to a path as well as limiting throughput, so shares grow faster
 # than speed. See journal/scheduler.md.
 HOP_TIME_EXPONENT = 0.5
@@ -94,9 +92,6 @@ def compute_delay_factor(delay_seconds: float, max_delay_seconds: float) -> floa
     return min(max(1 - delay_seconds / max_delay_seconds, MIN_DELAY_FACTOR), 1.0)
 
 
-def choose_gradient_codec(sizes: Mapping[str, int], max_size: float) -> str:
-    """Return the largest codec in `sizes` that fits `max_size`, or else the smallest."""
-    fitting = [name for name, size in sizes.items() if size <= max_size]
-    if fitting:
-        return max(fitting, key=sizes.__getitem__)
-    return min(sizes, key=sizes.__getitem__)
+def choose_gradient_codec(sizes: Mapping[str, int], target_size: float) -> str:
+    """Return the codec in `sizes` whose size is nearest to `target_size`."""
+    return min(sizes, key=lambda name: abs(sizes[name] - target_size))

@@ -11,7 +11,6 @@ from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.detection.worker_states import State
 from stagewise.verifier.scheduling.link import WorkerLink
-from stagewise.verifier.scheduling.routing import SELECTION_SLACK
 from stagewise.verifier.scheduling.timing import SHARE_KINDS
 
 # A duration below this, or below these fractions of the flow, excludes no worker.
@@ -24,6 +23,8 @@ LAST_RESORT_DURATION_RATIO = 32
 """Replaces it for a vote that the other workers leave undecided."""
 # In each step, a worker downloads a delta, and about this many operands to audit.
 AUDIT_OPERAND_COUNT = 16
+# A worker whose share takes at most this multiple of the slowest selected one's is selected too.
+SELECTION_SLACK = 1.05
 # With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
 ROTATION_FRACTION = 0.2
 # The last attempts of each period also select the slow workers and those in backoff. All stages use
