@@ -36,13 +36,9 @@ def test_stage_commits_while_attendance_swings_between_30_and_12_around_a_crowd(
         pass_night(workers[:18])
         pass_night(workers[12:])
         kill_workers(add_crowd(harness, 72, required_count=len(workers) + 1))
-        voter_sets = []
-        for _ in range(6):  # A worker that lacks one attempt's weights is no voter of that attempt.
-            assert_commits(harness, step_count=1)
-            voter_sets.append(set(harness.totals.state.voters[0].worker_ids))
-        original_ids = get_worker_ids(harness, workers)
-        assert original_ids <= set().union(*voter_sets[-3:]) and max(map(len, voter_sets[-3:])) < 33
-        assert len(original_ids - voter_sets[-1]) <= 1
+        assert_commits(harness, step_count=6)
+        voter_ids = set(harness.totals.state.voters[0].worker_ids)
+        assert get_worker_ids(harness, workers) <= voter_ids and len(voter_ids) < 33
         pass_night(workers[6:24])
 
 

@@ -7,7 +7,14 @@ import pytest
 
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import DeltaPart, FetchUpload, Forward, Ready, WeightsDelta
+from stagewise.protocol.worker import (
+    DeltaPart,
+    FetchUpload,
+    Forward,
+    MeasureLink,
+    Ready,
+    WeightsDelta,
+)
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.scheduling.link import MAX_PENDING_BULK_COUNT, Queue, WorkerLink
 from stagewise.verifier.scheduling.timing import (
@@ -222,3 +229,31 @@ def test_audits_follow_the_device_while_the_uplink_is_busy():
         assert await count_sent_requests(link, [0.5, 1.5, 2.5]) == [2, 3, 4]
 
     run_in_virtual_time(check_requests())
+
+
+def test_deltas_behind_a_link_sample_are_no_backlog():
+    async def count_deltas():
+        link, delta = RecordedLink(), WeightsDelta("old", "new", memoryview(b"x"), 2)
+        for message in (delta, MeasureLink(1), delta, delta):
+            link.send_request(message, Done, COST)
+        return link.queued_delta_count
+
+    assert asyncio.run(count_deltas()) == 1
+
+
+def test_spare_part_precedes_only_the_uploads_of_later_attempts():
+    async def list_attempt_numbers(spare_number):
+        link, attempt = RecordedLink(), AttemptId(1, spare_number, 0)
+        parts = [FetchUpload(attempt, 1, offset, 1) for offset in range(2)]
+        transfer = mock.Mock(attempt_number=spare_number, predict_remaining_seconds=lambda: 1.0)
+        transfer.request_spare_part = lambda _: (
+            parts and link.send_bulk([parts.pop()], Queue.UPLOADS)
+        )
+        link.send_bulk([FetchUpload(AttemptId(1, 1, 0), 0, 0, 1)] * 3, Queue.UPLOADS)
+        link.add_spare_transfer(transfer)
+        await link.answer_requests()
+        return [(message.attempt.number, message.seed) for message in link.sent_messages]
+
+    own = [(1, 0)] * 3
+    assert asyncio.run(list_attempt_numbers(0)) == [own[0], (0, 1), (0, 1), *own[1:]]
+    assert asyncio.run(list_attempt_numbers(1)) == [*own, (1, 1), (1, 1)]

@@ -11,7 +11,7 @@ from itertools import chain, count, dropwhile, islice, takewhile
 from typing import Any, Protocol
 
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.worker import FetchUpload, Ready, WeightsDelta
+from stagewise.protocol.worker import FetchUpload, MeasureLink, Ready, WeightsDelta
 from stagewise.relay.store import RelayError
 from stagewise.transport.connection import TICK_SECONDS, Connection, Reply
 from stagewise.verifier.scheduling.pacing import Load, Pacer, Resource, sum_loads
@@ -165,7 +165,9 @@ class WorkerLink:
 
     @property
     def queued_delta_count(self) -> int:
-        requests = chain(self.pending, self._queues[Queue.WEIGHTS])
+        """It omits those whose replies wait behind a link sample, which only the uplink delays."""
+        sent = takewhile(lambda request: not isinstance(request.message, MeasureLink), self.pending)
+        requests = chain(sent, self._queues[Queue.WEIGHTS])
         return sum(isinstance(request.message, WeightsDelta) for request in requests)
 
     def compute_backlog(self) -> Load:
