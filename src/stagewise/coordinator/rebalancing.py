@@ -10,10 +10,10 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from stagewise.coordinator.guests import collect_oversized_stages, plan_guest_moves
+from stagewise.protocol.rate import compute_mean_uplink
 from stagewise.protocol.records import WorkerMove
 from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
-from stagewise.verifier.scheduling.budget import compute_mean_uplink
 
 SHORTAGE_FRACTION = 0.85
 """A stage with less than this fraction of the mean capacity is short."""

@@ -1,7 +1,8 @@
-"""Estimates a sender's rate from the arrival times of its frames."""
+"""Estimates a sender's rate from the arrival times of its frames, and the mean of several rates."""
 
+import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 # Smaller frames arrive in too few packets to show a rate.
 MIN_TIMED_FRAME_BYTES = 4096
@@ -15,6 +16,18 @@ _DECLINE_SAMPLE_COUNT, _DECLINE_RATIO = 3, 1.5
 _LONG_FRAME_BYTES = 96 * 1024
 # Long frames lose their precedence to `_RATE_SAMPLE_COUNT` later ones that are this much faster.
 _RECOVERY_RATIO = 1.05
+# A faster uplink stays partly idle, because a worker holds only the uploads that it has computed.
+MAX_UPLINK_RATIO = 3
+
+
+def limit_uplink(uplink: float, reference: float) -> float:
+    return min(uplink, MAX_UPLINK_RATIO * reference)
+
+
+def compute_mean_uplink(uplinks: Collection[float], min_reference: float = 0.0) -> float:
+    """Return the mean of the rates that the uploads can use."""
+    reference = max(min_reference, statistics.median_high(uplinks))
+    return statistics.fmean(limit_uplink(uplink, reference) for uplink in uplinks)
 
 
 class RateEstimator:

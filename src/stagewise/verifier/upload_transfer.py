@@ -100,7 +100,8 @@ class UploadTransfer:
         timing = link.timing
         size = timing.compute_slice_size(timing.uplink)
         seconds = timing.latency_seconds + size / (timing.planned_speed or timing.speed).uplink
-        seconds += timing.speed.sum_slowness([RequestKind.TRANSFER])  # Its deadlines allow that.
+        # Its deadlines allow its slowness for each request.
+        seconds += (1 + len(link.pending)) * timing.speed.sum_slowness([RequestKind.TRANSFER])
         if not self._is_running or link not in self._auditors or link.is_overdue:
             return False
         if seconds >= self.predict_remaining_seconds() or not (part := self._take_part(size)):

@@ -15,6 +15,7 @@ from stagewise.config import LocalConfig, RunConfig
 from stagewise.detection.auditor_count import compute_auditor_count
 from stagewise.detection.quorum import compute_quorum
 from stagewise.model.layout import create_layout
+from stagewise.protocol.rate import compute_mean_uplink
 from stagewise.protocol.worker import BACKWARD_PASS_COUNT, ENCODING_PASS_COUNT
 from stagewise.storage.footprint import (
     FLOAT32_BYTES,
@@ -23,7 +24,7 @@ from stagewise.storage.footprint import (
     estimate_upload_bytes,
 )
 from stagewise.transport.link import MEGABIT, LinkProfile, draw_worker_link
-from stagewise.verifier.scheduling.budget import BUDGET_BITS, MAX_BUDGET_RATIO, compute_mean_uplink
+from stagewise.verifier.scheduling.budget import BUDGET_BITS, MAX_BUDGET_RATIO
 from stagewise.worker.costs import count_pass_flops
 
 SMALLEST_CODEC = "int0.5"

@@ -11,13 +11,9 @@ from collections.abc import Collection, Mapping
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
+from stagewise.protocol.rate import compute_mean_uplink, limit_uplink
 from stagewise.protocol.worker import BACKWARD_PASS_COUNT
-from stagewise.verifier.scheduling.budget import (
-    BUDGET_BITS,
-    MAX_BUDGET_RATIO,
-    compute_mean_uplink,
-    limit_uplink,
-)
+from stagewise.verifier.scheduling.budget import BUDGET_BITS, MAX_BUDGET_RATIO
 from stagewise.verifier.scheduling.routing import (
     choose_gradient_codec,
     compute_capacity,
