@@ -34,14 +34,13 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.storage.files import read_state
 from stagewise.storage.ledger_state import LedgerState
-from stagewise.verifier.scheduling.budget import BUDGET_CODEC
 
 STAGES = {"first": (0, 2), "middle": (1, 3), "last": (1, 2)}
 """The index of the measured stage, and `model.stage_count`."""
 COUNTER_NAMES = ("cpu_seconds", "event_loop_seconds", "sent_mb", "received_mb", "audited_count")
 SETTINGS = (
     *("scheduling.min_workers_per_stage=30", "scheduling.participation=1"),
-    *(f"compression.weight_gradient={BUDGET_CODEC}", "storage.snapshot_interval_steps=10"),
+    *("compression.weight_gradient=int2", "storage.snapshot_interval_steps=10"),
     *("storage.checkpoint_count=0", "training.overlap_ramp_steps=0", "monitoring.dashboard=false"),
     "training.validation_sample_count=0",
 )
