@@ -11,6 +11,8 @@ from stagewise.protocol.payloads import PayloadReference
 
 Value = TypeVar("Value")
 
+_CONTAINER_TYPES = (list, msgspec.Struct)
+
 
 class RelayError(RequestError):
     """A relay or one of its payloads is lost. That ends the attempt, and is no worker's fault."""
@@ -23,9 +25,10 @@ def find_references(value: object) -> Iterator[PayloadReference]:
     """Yield the references in a message, or in a list of its parts."""
     if isinstance(value, PayloadReference):
         yield value
-    elif isinstance(value, list | msgspec.Struct):
+    elif isinstance(value, _CONTAINER_TYPES):
         for item in value if isinstance(value, list) else msgspec.structs.astuple(value):
-            yield from find_references(item)
+            if isinstance(item, _CONTAINER_TYPES):  # A reference is a `Struct` too.
+                yield from find_references(item)
 
 
 class PayloadStore:

@@ -16,6 +16,7 @@ from stagewise.deployment.configuration.constraints import check_continuation, c
 from stagewise.deployment.configuration.run_update import check_verifier_addition
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import check_expected_data
+from stagewise.deployment.nodes.cycle_collector import schedule_cycle_collection
 from stagewise.deployment.nodes.location import SystemLocator, locate_node
 from stagewise.deployment.nodes.node_lock import lock_node_directory
 from stagewise.deployment.run_data import open_sampler
@@ -130,6 +131,7 @@ async def serve_verifier(
     # PyTorch and the kernels take seconds to load, and a coordinator needs neither.
     from stagewise.verifier.node import run_verifier
 
+    schedule_cycle_collection()
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_node_directory(directory))
         await host.disk.measure_free_space()  # Deletes incomplete files, which may fill the disk.
@@ -157,6 +159,7 @@ async def serve_relay(
     config, credentials = _load_node(run_directory, name)
     from stagewise.relay.node import run_relay
 
+    schedule_cycle_collection()
     directory = run_directory.get_node_directory(name)
     host = create_host(directory, credentials, link, _estimate_hand_off_size(config))
     await run_relay(host, config, name, listen_address)

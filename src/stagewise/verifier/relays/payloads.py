@@ -60,8 +60,10 @@ class AttemptPayloads:
 
     def find_holder(self, value: object) -> RelayHandle | None:
         """Return the first relay of this attempt to which `value` refers."""
+        if not self.relays:
+            return None
         holders = (self.relays.get(item.relay_name) for item in find_references(value))
-        return next(filter(None, holders), None) if self.relays else None
+        return next(filter(None, holders), None)
 
     async def resolve_references(self, value: Value) -> Value:
         try:
