@@ -1,5 +1,6 @@
 """The limits on the time that one slow or failing worker can cost."""
 
+import math
 import random
 from collections import Counter
 from unittest import mock
@@ -39,7 +40,9 @@ def count_draws(pool):
 
 def test_auditor_with_queued_replies_is_not_drawn():
     pool = OpenPool(worker_count=10)
-    pool.links[0].pending.append(mock.Mock(cost=RequestCost(RequestKind.AUDIT, reply_size=100_000)))
+    pool.links[0].pending.append(
+        mock.Mock(cost=RequestCost(RequestKind.AUDIT, reply_size=100_000), uplink=math.inf)
+    )
     assert count_draws(pool).keys() == set(range(1, 10))
 
 
@@ -87,7 +90,7 @@ def test_idle_reserve_workers_get_a_bounded_share_of_the_audits():
     pool = OpenPool(worker_count=30)
     for link in list(pool.links.values())[7:]:
         cost = RequestCost(RequestKind.AUDIT, reply_size=100_000 * link.worker_id)
-        link.pending.append(mock.Mock(cost=cost))
+        link.pending.append(mock.Mock(cost=cost, uplink=math.inf))
     counts = count_draws(pool)
     assert counts.keys() == set(range(22))
     assert 7 / 30 < sum(counts[worker_id] for worker_id in range(7)) / counts.total() < 1 / 3

@@ -81,7 +81,9 @@ class Deadlines:
 
     def compute_deadline(self, link: WorkerLink) -> float:
         """Return the seconds that the oldest request may take."""
-        allowed_seconds = link.timing.compute_allowed_seconds(link.pending[0].cost)
+        allowed_seconds = link.timing.compute_allowed_seconds(
+            link.pending[0].cost, link.pending[0].uplink
+        )
         # A replacement costs a peer one more upload, so it does not pay after a shorter wait.
         upload_seconds = self._pool.capacity.upload_budget_seconds
         grace_seconds = max(MIN_GRACE_SECONDS, allowed_seconds / DEADLINE_RATIO, upload_seconds)
@@ -105,7 +107,9 @@ class Deadlines:
 
     def _check_deadline(self, link: WorkerLink) -> None:
         deadline, waited_seconds = self.compute_deadline(link), link.waited_seconds
-        allowed_seconds = link.timing.compute_allowed_seconds(link.pending[0].cost)
+        allowed_seconds = link.timing.compute_allowed_seconds(
+            link.pending[0].cost, link.pending[0].uplink
+        )
         unresponsive_seconds = max(UNRESPONSIVE_RATIO * allowed_seconds, MIN_UNRESPONSIVE_SECONDS)
         limit = max(unresponsive_seconds, deadline + self._timeout_seconds)
         if not (link.is_measured and link.replica_hashes):

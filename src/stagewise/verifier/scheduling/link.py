@@ -76,6 +76,8 @@ class Request:
     has_deadline: bool
     result: asyncio.Future[Any]
     route: Route | None = None
+    uplink: float = math.inf
+    """The planned one when the request was made. The worker can steer later estimates."""
     number: int = 0
     is_relayed: bool = False
     is_held: bool = False
@@ -173,7 +175,7 @@ class WorkerLink:
     def compute_backlog(self) -> Load:
         """Return the load of the requests that a new audit would wait for."""
         requests = chain(self.pending, self._queues[Queue.AUDITS])
-        return sum_loads(self.timing.predict_load(request.cost) for request in requests)
+        return sum_loads(self.timing.predict_load(item.cost, item.uplink) for item in requests)
 
     def predict_delay(self) -> float:
         """Return `delay_seconds` after the queued parts of uploads, at the measured uplink."""
@@ -201,6 +203,7 @@ class WorkerLink:
             message, reply_type, cost, queue, replica_hash, has_deadline, result, route
         )
         request.on_late_reply = on_late_reply
+        request.uplink = (self.timing.planned_speed or self.timing.speed).uplink
         if isinstance(message, WeightsDelta):
             self._blocked.setdefault(message.replica_hash, [])
         if replica_hash in self._blocked:
@@ -361,7 +364,9 @@ class WorkerLink:
     def _finish_request(self, request: Request, call: asyncio.Future[Any]) -> None:
         now, timing = asyncio.get_running_loop().time(), self.timing
         service_seconds = now - self._head_start_time
-        delay_seconds = service_seconds - timing.compute_allowed_seconds(request.cost)
+        delay_seconds = service_seconds - timing.compute_allowed_seconds(
+            request.cost, request.uplink
+        )
         if delay_seconds > 0 and not request.is_abandoned and self.is_awaited:
             timing.delay_seconds += delay_seconds
         self.pending.remove(request)

@@ -107,8 +107,11 @@ class Selector:
         return Selection(links, {link.worker_id for link in starved})
 
     def _predict_audit_seconds(self, link: WorkerLink) -> float:
-        speed = link.timing.speed
-        return self._download_size / speed.downlink + max(speed.slowness.values(), default=0.0)
+        """Its deadlines follow from the planned speed, so a later, higher one does not count."""
+        return max(
+            self._download_size / speed.downlink + max(speed.slowness.values(), default=0.0)
+            for speed in filter(None, (link.timing.speed, link.timing.planned_speed))
+        )
 
     def _predict_share_seconds(self, link: WorkerLink) -> float:
         """Return the time that a share of any size costs, from its weights to its upload."""

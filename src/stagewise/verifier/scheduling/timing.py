@@ -189,21 +189,22 @@ class LinkTiming:
         """Return the bytes of a bulk request that takes one round trip at `rate` bytes a second."""
         return max(MIN_TIMED_FRAME_BYTES, int(rate * max(MIN_SLICE_SECONDS, self.latency_seconds)))
 
-    def predict_load(self, cost: RequestCost) -> Load:
+    def predict_load(self, cost: RequestCost, max_uplink: float = math.inf) -> Load:
         kind, count, typical = cost.kind, cost.microbatch_count, self._typical
         reply_size = cost.reply_size * (typical.compression_ratio if kind in HAND_OFF_KINDS else 1)
         return Load(
             # Unlike the peak, `downlink` includes the round trip of a download.
             cost.request_size / min(DEADLINE_RATIO * self.downlink, self._get_peak_downlink()),
             cost.count_passes() * typical.pass_seconds + count * self._slowness.get(kind, 0.0),
-            reply_size / self.uplink,
+            reply_size / min(self.uplink, max_uplink),
         )
 
-    def compute_allowed_seconds(self, cost: RequestCost) -> float:
+    def compute_allowed_seconds(self, cost: RequestCost, min_uplink: float = 0.0) -> float:
         """Return how long a request may be the worker's oldest before it causes a delay."""
         uplink, downlink, slowness = self.planned_speed or self.speed
         # An estimate that no download has confirmed can be far too high.
-        speed = Speed(uplink, min(downlink, self._peak_download_rate or math.inf), slowness)
+        downlink = min(downlink, self._peak_download_rate or math.inf)
+        speed = Speed(max(uplink, min_uplink), downlink, slowness)
         seconds = speed.predict_seconds(cost) + self._typical.predict_seconds(cost)
         if cost.kind in (RequestKind.WEIGHTS, RequestKind.TRANSFER):
             # Its reply can leave together with that of a task.

@@ -1,0 +1,72 @@
+"""A worker is slow when its deadlines are planned, and fast when the auditors are drawn."""
+
+import asyncio
+
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.framing import FrameKind, encode_control_frame
+from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
+from stagewise.protocol.worker import MeasureLink, WeightsChunk, WeightsDelta
+from stagewise.transport.link import LinkProfile
+from stagewise.worker.session import Session
+from tests.verifier.test_scheduling import create_harness, measure_commit_intervals
+
+FAST_LINK, SLOW_LINK = LinkProfile(1e9, 1e9, 0.02), LinkProfile(2000, 1e9, 0.02)
+
+
+def test_p9_auditor_that_withholds_a_link_sample_cannot_stall_the_run(monkeypatch):
+    """Padded keepalives raise the estimate of its uplink while the sample is pending."""
+    execute_batch, samples = Session._execute_batch, []
+    frame = encode_control_frame(FrameKind.KEEPALIVE, " " * MIN_TIMED_FRAME_BYTES)
+
+    async def withhold_sample(session, batch):
+        request = batch[0]
+        is_hostile = session._engine._attacker is worker.attacker
+        if is_hostile and isinstance(request, MeasureLink) and request.size:
+            samples.append(request)
+            if len(samples) > 1:
+                await asyncio.sleep(0.1)  # The next attempt begins, with the slow estimate.
+                session._connection._write_frame([frame] * 16)
+                await asyncio.wait([session._connection.closed])
+        elif is_hostile and samples:
+            worker.link.profile = FAST_LINK
+        return await execute_batch(session, batch)
+
+    monkeypatch.setattr(Session, "_execute_batch", withhold_sample)
+    with create_harness(10, "training.max_steps_in_flight=1") as harness:
+        for peer in harness.cluster.workers:
+            peer.link.profile = LinkProfile(1e9, 1e9, 0.1)
+        worker = harness.cluster.list_workers(1)[0]
+        worker.link.profile = SLOW_LINK
+        harness.run_steps(1)
+        intervals = measure_commit_intervals(harness, lambda step_count: step_count == 15)
+    assert len(samples) > 1 and max(intervals) < 5
+
+
+def test_p9_auditor_that_catches_up_during_an_attempt_cannot_stall_the_run(monkeypatch):
+    """Slow downloads extend its planned deadlines, and fast deltas then make it prompt."""
+    execute_batch, chunks = Session._execute_batch, []
+
+    async def withhold_last_delta(session, batch):
+        request = batch[0]
+        replies = await execute_batch(session, batch)
+        if session._engine._attacker is not worker.attacker or not harness.totals.step_count:
+            return replies
+        if isinstance(request, WeightsChunk):
+            chunks.append(request)
+            await asyncio.sleep(4)
+        elif isinstance(request, WeightsDelta):
+            if len(chunks) < 4:
+                raise RequestError("hash_mismatch", "the worker requests a download")
+            if request.replica_hash == harness.totals.state.stages[1].replica_hash:
+                await asyncio.wait([session._connection.closed])
+        return replies
+
+    monkeypatch.setattr(Session, "_execute_batch", withhold_last_delta)
+    with create_harness(10, "training.max_steps_in_flight=1") as harness:
+        for peer in harness.cluster.workers:
+            peer.link.profile = LinkProfile(1e9, 1e9, 0.1)
+        worker = harness.cluster.list_workers(1)[0]
+        worker.link.profile = LinkProfile(1e5, 1e9, 0.001)
+        harness.run_steps(1)
+        intervals = measure_commit_intervals(harness, lambda step_count: step_count == 45)
+    assert len(chunks) >= 4 and max(intervals) < 3
