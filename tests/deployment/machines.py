@@ -6,6 +6,8 @@ import shutil
 import subprocess
 import time
 
+from stagewise.deployment.ledger.quorum_read import open_ledger
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import STAGEWISE_COMMAND, create_overrides, invoke_command
 
@@ -20,6 +22,11 @@ def wait_until(condition):
         assert time.monotonic() < deadline
         time.sleep(0.2)
     return result
+
+
+def is_running(directory, name):
+    with open_ledger(RunDirectory(directory)) as ledger:
+        return name in ledger.running_names
 
 
 class Machines(contextlib.ExitStack):

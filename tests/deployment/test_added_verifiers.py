@@ -6,16 +6,10 @@ import signal
 from click.testing import CliRunner
 
 from stagewise.cli.main import main
-from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import invoke_command
-from tests.deployment.machines import Machines, wait_until
-
-
-def is_running(directory, name):
-    with open_ledger(RunDirectory(directory)) as ledger:
-        return name in ledger.running_names
+from tests.deployment.machines import Machines, is_running, wait_until
 
 
 def test_added_verifier_replaces_a_lost_one_without_any_restart(tmp_path):

@@ -2,8 +2,10 @@
 
 import subprocess
 
+from stagewise.deployment.nodes.volunteer import read_receipt
+from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import STAGEWISE_COMMAND, invoke_command
-from tests.deployment.machines import Machines
+from tests.deployment.machines import Machines, is_running, wait_until
 
 
 def list_holders(status):
@@ -59,3 +61,27 @@ def test_removed_verifiers_no_longer_count_toward_the_quorum(tmp_path):
     invoke_command("restore", tmp_path / "later/backup", tmp_path / "trial")
     invoke_command("audit", tmp_path / "trial")
     assert sorted(path.name for path in (tmp_path / "trial/nodes").iterdir()) == machines.names[1:]
+
+
+def test_connected_workers_learn_of_the_verifiers_that_replace_all_others(tmp_path):
+    with Machines(tmp_path, 2, "verification.min_live_workers=2") as machines:
+        operator, invitations = machines.operator, [machines.create_invitation() for _ in range(2)]
+        machines.start_run()
+        for index, invitation in enumerate(invitations):
+            machines.start_worker(f"worker-{index}", invitation)
+        machines.wait_for_more_steps(2)
+        addresses = reserve_addresses([], 2, machines)
+        invoke_command("init", operator, "--add-verifier", ",".join(addresses))
+        for name in ("verifier-2", "verifier-3"):
+            machines.replace_disk(name, operator / "bundles" / name)
+            machines.start_nodes(name)
+            wait_until(lambda name=name: is_running(operator, name))
+        invoke_command("configure", operator)
+        invoke_command("init", operator, "--remove-verifier=verifier-1")
+        invoke_command("configure", operator)
+        receipt = read_receipt(tmp_path / "worker-1")
+        wait_until(lambda: read_receipt(tmp_path / "worker-1") != receipt)
+        assert machines.wait_for_more_steps(2)["stages"][0]["owner"] == "verifier-0"
+        machines.kill_nodes("verifier-0", "worker-1")
+        machines.start_worker("worker-1", invitations[1])
+        assert list_holders(machines.wait_for_more_steps(3)) == {"verifier-2", "verifier-3"}

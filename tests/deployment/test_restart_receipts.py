@@ -11,8 +11,7 @@ from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.status import AddVerifiers, VerifiersAdded
 from stagewise.storage.completeness import MISSING_EVIDENCE_PREFIX
 from tests.cluster import invoke_command
-from tests.deployment.machines import Machines, wait_until
-from tests.deployment.test_added_verifiers import is_running
+from tests.deployment.machines import Machines, is_running, wait_until
 
 
 @pytest.fixture

@@ -175,6 +175,12 @@ class LedgerReceipt(Message, frozen=True):
     content: bytes
 
 
+class VerifierAddresses(Message, frozen=True):
+    """A notification that replaces `Admission.verifiers`."""
+
+    verifiers: dict[str, str]
+
+
 class MeasureLink(Message, frozen=True):
     """Request a `LinkSample` of `size` bytes, from which the verifier estimates the uplink."""
 

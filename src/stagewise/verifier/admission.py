@@ -22,6 +22,7 @@ from stagewise.protocol.worker import (
     Join,
     LedgerReceipt,
     Ready,
+    VerifierAddresses,
     create_join_statement,
     sanitize_label,
 )
@@ -82,6 +83,8 @@ class Admissions:
         )
         self._sent_receipts: dict[Connection, bytes] = {}
         """The last one that each served worker got."""
+        self._sent_addresses: dict[int, dict[str, str]] = {}
+        """By worker ID, the verifiers that the connection in `_admitted` was told of."""
         self._lost_owners: dict[int, tuple[int, str, float]] = {}
         self.applications: dict[str, Application] = {}
         """By invitation ID, those for which a `Join` waits."""
@@ -149,6 +152,7 @@ class Admissions:
             if is_served and not connection.is_closed:
                 self._check_memory(identity, request)
                 self._replace_admitted(identity.worker_id, connection)
+                self._sent_addresses[identity.worker_id] = admission.verifiers
                 self._admitted_applications[identity.worker_id] = Application(
                     identity.public_key,
                     identity.invitation_id,
@@ -182,9 +186,10 @@ class Admissions:
         connection.handler = handle_message
 
     async def send_receipts(self) -> None:
-        """Keep the receipts of the served workers up to date, until cancelled."""
+        """Keep the receipts and addresses of the served workers up to date, until cancelled."""
         while True:
             await asyncio.sleep(RECEIPT_INTERVAL_SECONDS)
+            self._send_addresses()
             receipt = create_receipt(self._credentials.receipt_key, self._mirror.state)
             for connection, sent_receipt in list(self._sent_receipts.items()):
                 if connection.is_closed:
@@ -192,6 +197,18 @@ class Admissions:
                 elif receipt != sent_receipt:
                     connection.notify(LedgerReceipt(receipt))
                     self._sent_receipts[connection] = receipt
+
+    def _send_addresses(self) -> None:
+        """A session can outlast all other verifiers that its admission named."""
+        addresses = self._get_member_addresses()
+        for worker_id, connection in self._admitted.items():
+            if connection in self._sent_receipts and self._sent_addresses[worker_id] != addresses:
+                connection.notify(VerifierAddresses(addresses))
+                self._sent_addresses[worker_id] = addresses
+
+    def _get_member_addresses(self) -> dict[str, str]:
+        members = select_members(self._config.cluster, self._mirror.state.verifiers)
+        return get_verifier_addresses(members)
 
     async def _authenticate_worker(self, request: Join, nonce: bytes) -> WorkerIdentity | None:
         """Return None if the run has ended, or if a history that a restore lost evicted the key."""
@@ -281,7 +298,7 @@ class Admissions:
             worker_id=identity.worker_id,
             stage_index=identity.stage_index,
             owner=ledger.placements[identity.stage_index].owner,
-            verifiers=get_verifier_addresses(select_members(config.cluster, ledger.verifiers)),
+            verifiers=self._get_member_addresses(),
             model=config.model,
             compression=config.compression,
             kernel_version=KERNEL_VERSION,

@@ -85,7 +85,6 @@ async def run_node(options: NodeOptions, progress: WorkerProgress, drain: asynci
 
     def save_admission(admission: Admission) -> None:
         save_invitation(directory, invitation)
-        save_known_verifiers(directory, invitation.run_id, admission.verifiers)
         save_authority(directory, invitation, admission.authority_certificate)
 
     node = asyncio.create_task(
@@ -102,6 +101,7 @@ async def run_node(options: NodeOptions, progress: WorkerProgress, drain: asynci
             drain=drain,
             receipt=read_receipt(directory),
             on_receipt=functools.partial(save_receipt, directory),
+            on_verifiers=functools.partial(save_known_verifiers, directory, invitation.run_id),
             list_oversized_stages=functools.partial(list_oversized_stages, device_name=device_name),
         )
     )

@@ -69,11 +69,17 @@ class Joiner:
         self.receipt = b""
         """The content of the latest `LedgerReceipt`."""
         self.on_receipt: Callable[[bytes], None] | None = None
+        self.on_verifiers: Callable[[dict[str, str]], None] | None = None
 
     def set_receipt(self, receipt: bytes) -> None:
         self.receipt = receipt
         if self.on_receipt is not None:
             self.on_receipt(receipt)
+
+    def set_verifiers(self, addresses: dict[str, str]) -> None:
+        self._addresses = AddressBook(addresses)
+        if self.on_verifiers is not None:
+            self.on_verifiers(addresses)
 
     async def join_owner(self, first_choice: str | None) -> tuple[Connection, Admission]:
         """Retry until the owner admits the worker. Raise `WorkerError` on a permanent refusal.
@@ -235,6 +241,7 @@ class Joiner:
         except BaseException:
             connection.close("the join ended")
             raise
-        self._addresses, self._is_enrolled = AddressBook(admission.verifiers), True
+        self._is_enrolled = True
+        self.set_verifiers(admission.verifiers)
         self._host.network.trust_authority(admission.authority_certificate)
         return connection, admission

@@ -43,20 +43,21 @@ async def run_worker(
     drain: asyncio.Event | None = None,
     receipt: bytes = b"",
     on_receipt: Callable[[bytes], None] | None = None,
+    on_verifiers: Callable[[dict[str, str]], None] | None = None,
     engine_class: type[Engine] = Engine,
     list_oversized_stages: Callable[[ModelConfig], tuple[int, ...]] | None = None,
 ) -> None:
     """Work until `drain` is set and the current attempt ends. `download_rate` is in bytes/s.
 
     `compute_rate` emulates a device of that many FLOP/s.
-    `known_verifiers` are the addresses in the last `Admission` of an earlier process, and
-    `receipt` is the last argument of its `on_receipt`.
+    `known_verifiers` and `receipt` are the last arguments of `on_verifiers` and `on_receipt` in an
+    earlier process.
     Raises `EvictedError` after an eviction, and `WorkerError` on another permanent refusal.
     """
     progress = progress or WorkerProgress()
     drain = drain or asyncio.Event()
     joiner = Joiner(host, invitation, key, name, download_rate, known_verifiers or {})
-    joiner.receipt, joiner.on_receipt = receipt, on_receipt
+    joiner.receipt, joiner.on_receipt, joiner.on_verifiers = receipt, on_receipt, on_verifiers
     engine: Engine | None = None
     engine_settings: tuple[str, int, str, str] | None = None
     measured_model: ModelConfig | None = None

@@ -13,6 +13,7 @@ from stagewise.protocol.worker import (
     LedgerReceipt,
     Progress,
     ShareLimit,
+    VerifierAddresses,
     WeightsChunk,
 )
 from stagewise.transport.connection import Connection
@@ -128,6 +129,10 @@ class Session:
         if isinstance(message, LedgerReceipt):
             if self._joiner is not None:
                 self._joiner.set_receipt(message.content)
+            return None
+        if isinstance(message, VerifierAddresses):
+            if self._joiner is not None:
+                self._joiner.set_verifiers(message.verifiers)
             return None
         if isinstance(message, WeightsChunk):
             self._progress.downloaded_bytes = message.offset + len(message.content)

@@ -95,7 +95,7 @@ def find_last_state_directory(base_directory: Path) -> Path | None:
 
 
 def read_known_verifiers(state_directory: Path, run_id: str) -> dict[str, str]:
-    """Return the verifiers' addresses as of the worker's last admission to the run, if any."""
+    """Return the verifiers' addresses that the run last sent to the worker, if any."""
     try:
         content = (state_directory / VERIFIERS_FILE_NAME).read_bytes()
         known = msgspec.json.decode(content, type=_KnownVerifiers)
