@@ -70,3 +70,27 @@ def test_p9_auditor_that_catches_up_during_an_attempt_cannot_stall_the_run(monke
         harness.run_steps(1)
         intervals = measure_commit_intervals(harness, lambda step_count: step_count == 45)
     assert len(chunks) >= 4 and max(intervals) < 3
+
+
+def test_p9_auditor_with_a_long_link_sample_is_not_drawn(monkeypatch):
+    """Among three candidates, the last rank does not exclude it from the draw."""
+    execute_batch, samples = Session._execute_batch, []
+
+    async def withhold_sample(session, batch):
+        request = batch[0]
+        is_hostile = session._engine._attacker is worker.attacker
+        if is_hostile and isinstance(request, MeasureLink) and request.size:
+            samples.append(request)
+            if len(samples) > 1:
+                await asyncio.wait([session._connection.closed])
+        elif is_hostile and samples:
+            worker.link.profile = FAST_LINK
+        return await execute_batch(session, batch)
+
+    monkeypatch.setattr(Session, "_execute_batch", withhold_sample)
+    with create_harness(4) as harness:
+        worker = harness.cluster.list_workers(1)[0]
+        worker.link.profile = SLOW_LINK
+        harness.run_steps(1)
+        intervals = measure_commit_intervals(harness, lambda step_count: step_count == 15)
+    assert len(samples) > 1 and max(intervals) < 5

@@ -18,6 +18,7 @@ from stagewise.verifier.scheduling.timing import (
     RequestCost,
     RequestKind,
 )
+from stagewise.verifier.upload_transfer import UploadTransfer
 from tests.verifier.test_pool import OpenPool
 
 
@@ -135,3 +136,12 @@ def test_worker_that_lowers_its_limit_gets_a_failure_only_if_a_microbatch_has_no
     with pytest.raises(RequestError):
         shares.draw_link()
     assert list_failed_ids() == [0]
+
+
+def test_claimant_cannot_qualify_a_slow_auditor_by_lowering_its_own_uplink():
+    source = OpenPool(worker_count=2).links[0]
+    source.count_queued_bytes = lambda results: 1_000_000
+    transfer = UploadTransfer(mock.Mock(), source, mock.Mock())
+    expected_seconds = transfer.predict_remaining_seconds()
+    source.connection.receive_bytes_per_second /= 1000
+    assert transfer.predict_remaining_seconds() == expected_seconds

@@ -27,6 +27,8 @@ class UploadTransfer:
         self._tasks = tasks
         self.attempt_number = tasks.attempt.number
         self._source = source
+        self._planned_uplink = (source.timing.planned_speed or source.timing.speed).uplink
+        """A lower estimate would qualify a slow colluder of `source` for a part."""
         self._claim = claim
         self._size = tasks.codecs.get_gradient_codec(claim.upload_format.codec).payload_size
         self._payload = memoryview(b"")
@@ -93,7 +95,7 @@ class UploadTransfer:
     def predict_remaining_seconds(self) -> float:
         """Return the time of the parts that are not requested yet, on the uplink of `source`."""
         size = self._size if self._unassigned else self._source.count_queued_bytes(self._requests)
-        return size / self._source.timing.uplink
+        return size / max(self._source.timing.uplink, self._planned_uplink)
 
     def request_spare_part(self, link: WorkerLink) -> bool:
         """Request one part from the auditor, or return False if it would not arrive sooner."""

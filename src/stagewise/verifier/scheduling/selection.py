@@ -74,7 +74,12 @@ class Selector:
         ]
         free_seconds = self.compute_free_seconds(FREE_DOWNLOAD_FLOW_FRACTION)
         limit = max(max_ratio * reference[-1], free_seconds)
-        return [link for link in seconds if seconds[link] <= limit]
+        sample_limit = limit + self._config.scheduling.task_timeout_seconds
+        return [
+            link
+            for link in seconds
+            if seconds[link] <= limit and link.timing.link_sample_seconds <= sample_limit
+        ]
 
     def select_reliable_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
         """Return the verified workers, without as many of those in backoff as can be hostile."""

@@ -152,6 +152,8 @@ class LinkTiming:
         """The largest sample of slowness since the start of the last probe."""
         self.audit_delay_seconds = 0.0
         """A moving mean, for one microbatch, of the time that neither link nor device explains."""
+        self.link_sample_seconds = 0.0
+        """The planned time of the unanswered link sample, behind which any task would wait."""
         self._sampled_kinds: set[RequestKind] = set()
         self._slowness_samples: dict[RequestKind, list[float]] = {}
         self._slowness: dict[RequestKind, float] = {}
