@@ -29,3 +29,12 @@ Omitting small workers from the draw was not built. It is the rule with returns,
 
 An honest guest audits nothing, its shares need one more auditor, and the planner ignores its capacity. If most workers are small, draws for an end stage
 can reduce a donor to the voters that it must keep. Before, those workers left the run.
+
+## Guests are limited
+
+Having no vote did not make guests harmless. Deadlines, the selection and the share limit follow from medians over all workers of a stage, and assume a hostile third at most.
+With 28 layers in 16 `even` stages, only two stages are the smallest. In the planner, a hostile tenth of 480 workers gathered there as 42 guests, beside 60 voters. With 29 layers, it was 48 of one stage's 75 workers.
+The effect on the goodput was not measured.
+
+A stage now takes one guest for three voters, and at least two. Taking the medians over voters alone was rejected on paper: guests on fast links would still get most of the admitted work.
+The cost is that an honest worker with little memory can wait for good, also behind guests that are absent.

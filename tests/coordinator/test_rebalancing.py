@@ -6,6 +6,7 @@ import pytest
 from stagewise.config import ModelConfig, VerificationConfig
 from stagewise.coordinator.enrolment import create_identities, list_unpinned_workers
 from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
+from stagewise.model.layout import list_smallest_stages
 from stagewise.protocol.records import (
     Enrolment,
     Eviction,
@@ -27,13 +28,13 @@ TIMEOUT_SECONDS = 30
 class Run:
     """Worker `i` starts in stage `i // stage_size`."""
 
-    def __init__(self, stage_count, stage_size, is_pinned=False):
+    def __init__(self, stage_count, stage_size, is_pinned=False, layer_count=None):
         workers = tuple(
             WorkerIdentity(index, index // stage_size, index.to_bytes(2), str(index), "", is_pinned)
             for index in range(stage_count * stage_size)
         )
-        genesis = Genesis("run", ModelConfig(stage_count=stage_count, layer_count=stage_count))
-        self.state = create_state([genesis, Enrolment(workers)])
+        model = ModelConfig(stage_count=stage_count, layer_count=layer_count or stage_count)
+        self.state = create_state([Genesis("run", model), Enrolment(workers)])
         self.online = {key: WorkerReport(key, "active", 1e6) for key in self.state.workers}
         self.loading_stages, self.required_worker_count = set(), 0
         self.oversized_stages = {}
@@ -319,6 +320,16 @@ def test_claim_of_too_little_memory_does_not_keep_a_vote_or_gain_one():
 
     with_claim, without_claim = count_votes_at_stage_1([0, 4]), count_votes_at_stage_1([0])
     assert with_claim[0] == 0 and with_claim[4] <= without_claim[4]
+
+
+@pytest.mark.parametrize("layer_count", [28, 29, 32])
+def test_p9_hostile_tenth_cannot_exceed_a_third_of_a_stage_as_guests(layer_count):
+    """The scheduler's medians include guests. With 28 layers, two stages are the smallest."""
+    run, hostile_ids = Run(16, 30, layer_count=layer_count), set(range(0, 480, 10))
+    larger_indices = set(range(16)).difference(list_smallest_stages(run.state.model))
+    run.oversized_stages = dict.fromkeys(hostile_ids, tuple(larger_indices))
+    assert run.advance_time(1) and not run.advance_time(1)
+    assert all(3 * len(ids & hostile_ids) <= len(ids) for ids in run.state.eligible_worker_ids)
 
 
 def test_guest_returns_to_its_drawn_stage_with_more_memory_but_only_once():

@@ -12,6 +12,10 @@ from stagewise.protocol.records import WorkerMove
 from stagewise.protocol.trusted import StageReport
 from stagewise.storage.ledger_state import LedgerState
 
+VOTERS_PER_GUEST, MIN_GUEST_LIMIT = 3, 2
+"""A stage's deadlines and selection follow from medians over all its workers. With these limits, a
+hostile tenth of the run stays below a third of them. Further workers wait for a vacancy."""
+
 
 def collect_oversized_stages(
     ledger: LedgerState, reports: Sequence[StageReport | None]
@@ -38,6 +42,8 @@ def plan_guest_moves(
     records = {
         item.worker_id: item.record for report in filter(None, reports) for item in report.workers
     }
+    indices = list_smallest_stages(ledger.model)
+    vacancies = [index for index in indices for _ in range(_count_vacancies(ledger, index))]
     moves = []
     for worker_id, oversized in sorted(collect_oversized_stages(ledger, reports).items()):
         worker, assigned_index = ledger.workers[worker_id], ledger.get_assigned_stage(worker_id)
@@ -45,7 +51,13 @@ def plan_guest_moves(
         can_return = worker_id in ledger.guest_assignments and worker_id not in returned_ids
         if can_return and assigned_index not in oversized:
             moves.append(WorkerMove(worker_id, assigned_index, record))
-        elif worker.stage_index in oversized and not worker.is_pinned:
-            stage_index = generator.choice(list_smallest_stages(ledger.model))
+        elif worker.stage_index in oversized and vacancies and not worker.is_pinned:
+            stage_index = vacancies.pop(generator.randrange(len(vacancies)))
             moves.append(WorkerMove(worker_id, stage_index, record, assigned_index))
     return tuple(moves)
+
+
+def _count_vacancies(ledger: LedgerState, stage_index: int) -> int:
+    voter_count = len(ledger.list_assigned_workers(stage_index))
+    guest_count = len(ledger.eligible_worker_ids[stage_index]) - voter_count
+    return max(MIN_GUEST_LIMIT, voter_count // VOTERS_PER_GUEST) - guest_count
