@@ -104,6 +104,7 @@ class Reduction:
     ) -> AuditReport:
         """Audit all work of a refused attempt, as far as the timeout allows."""
         self.uploads.cancel_uploads()
+        self.uploads.on_acceptance = lambda: None  # The cycle would retain all hand-offs.
         self.running_sum.discard_sum()
         work_items = [self._shares.work_items[index] for index in admitted]
         self._audit_shares(work_items, self.auditors.count_routine_auditors())
@@ -120,6 +121,7 @@ class Reduction:
 
     def cancel_tasks(self) -> None:
         self.uploads.cancel_uploads()
+        self.uploads.on_acceptance = lambda: None  # The cycle would retain all hand-offs.
         self.running_sum.discard_sum()
         self._known_losses.cancel_check()
         self.auditors.cancel_audits()
