@@ -1,0 +1,34 @@
+# Workers that steer their own deadlines
+
+## Problem
+
+A deadline follows from a worker's measured speed, and a slow worker is kept out of the draw. That is safe only if both read the same estimate, at the same time.
+An independent model tester found four places where they did not, by reading the scheduler. In each, one worker stalled the run without a strike.
+
+| The worker | Deadline from | Draw from | Stall on the harness | Projected for 7B |
+|---|---|---|--:|--:|
+| Declares all but one byte of a download | The peak rate, 25 B/s | The downlink, 125 MB/s | 63 s | Weeks, for one delta |
+| Withholds a link sample, and raises its uplink with padded keepalives | The planned uplink | The current uplink | 27 s | 4 hours |
+| Downloads slowly, and then catches up within one attempt | The planned slowness | The current slowness | 8 s | 3 minutes or more |
+| Withholds a link sample, among three candidates | The planned uplink | Its rank, which excludes nobody of three | 27 s | 4 hours |
+
+The second and third were reproduced with one step in flight. With four, the second failed: the next attempt replaced the planned speed.
+
+## Fixes
+
+- A resumed remainder below one chunk is no sample.
+- Each request keeps the uplink that was planned when it was made, for both its deadline and its worker's backlog.
+- A worker is prompt only by the worse of its planned and current speeds, and not while a long link sample is unanswered.
+- A spare part of an upload is compared with the claimant's planned uplink. A claimant could otherwise lower its estimate, to qualify a slow colluder. That has only a unit test.
+
+The tests are `test_declared_downloads.py` and `test_steered_estimates.py`.
+
+## What found nothing
+
+- 1,648 shares with crafted operands: subnormal, sparse, constant or near the gate's limit, and random bytes with unordered outliers. The CPU and reference back ends, the residual code and the audits agreed on every digest.
+- A fuzzer gave attackers random rules for each type of request: delays, errors, changed bytes, disconnections, limits and link changes, with and without relays. It found none of the four, because each needs several steps in order.
+- Auditors on the fastest tenth of the links that withhold their parts of uploads cost as much as their absence: 0.116 against 0.114 s a step with 10 workers, and 0.135 against 0.144 s with 30.
+
+## Not tested
+
+The typical overhead of a rare kind of request is the median over the few workers that have had one. After a verifier's start, attackers can be most of those.
