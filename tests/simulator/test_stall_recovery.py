@@ -160,7 +160,7 @@ def test_response_to_a_failed_link_respects_the_memory(spare_index):
         routes = [("verifier-0", "verifier-1"), ("verifier-1", "verifier-0")]
         cluster.network.blocked_routes.update(routes)
         await simulation.require_commits(3)
-        assert ("relays" in str(get_status(simulation).warnings)) == (spare_index is None)
+        assert ("forwards" in str(get_status(simulation).warnings)) == (spare_index is None)
         cluster.network.blocked_routes.subtract(routes)
         assert await simulation._wait_until(
             lambda: "link" not in str(get_status(simulation).warnings), 10

@@ -8,8 +8,8 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar
 
+from stagewise.coordinator.forwarding import LinkForwarder
 from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers
-from stagewise.coordinator.relay import LinkRelay
 from stagewise.coordinator.worker_access import WorkerAccessMonitor
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Capacity, Poll, VerifierReport
@@ -71,7 +71,7 @@ class HealthMonitor:
         self._verifiers = {name: _VerifierHealth() for name in verifiers}
         self._unreachable_peers: dict[str, str] = {}
         """By verifier that is excluded for a failed link, the other end of that link."""
-        self.relayed_links: list[tuple[str, str]] = []
+        self.forwarded_links: list[tuple[str, str]] = []
         """The failed links of which the run needs both ends."""
         self.can_exclude: Callable[[Collection[str]], bool] = lambda names: True
         """Whether all stages can leave these verifiers."""
@@ -87,11 +87,11 @@ class HealthMonitor:
         async with asyncio.TaskGroup() as group:
             for name in self._verifiers:
                 group.create_task(self._poll_verifier(name))
-            relay = LinkRelay(self._peers, group)
+            forwarder = LinkForwarder(self._peers, group)
             while True:
                 await asyncio.sleep(POLL_SECONDS)
                 self._advance_timers()
-                relay.set_links(self.relayed_links)
+                forwarder.set_links(self.forwarded_links)
                 self.notify()
 
     def notify(self) -> None:
@@ -227,9 +227,9 @@ class HealthMonitor:
         excluded = choose_excluded_verifiers(
             failed_links, candidates, self._machines, sources.values(), self.can_exclude
         )
-        # One late poll must not end a relay, because that refuses the open attempts.
-        failed_links += filter(self._is_link_silent, self.relayed_links)
-        self.relayed_links = [
+        # One late poll must not end the forwarding, because that refuses the open attempts.
+        failed_links += filter(self._is_link_silent, self.forwarded_links)
+        self.forwarded_links = [
             link
             for link in sorted({(min(link), max(link)) for link in failed_links})
             if all(name in candidates and name not in excluded for name in link)

@@ -150,14 +150,14 @@ class Leader:
         """Return the faults of the verifiers, also after their stages moved, and missing copies."""
         faults = filter(None, map(self._health.find_warning, self._machines))
         reports = {name: self._health.get_report(name) for name in self._machines}
-        relays = [
-            f"the link between {first} and {second} has failed, and the coordinator relays it"
-            for first, second in self._health.relayed_links
+        forwarded = [
+            f"the link between {first} and {second} has failed, and the coordinator forwards it"
+            for first, second in self._health.forwarded_links
         ]
         missing_copies = list_missing_copies(self._ledger.state, reports.get)
         shortage = self.find_file_shortage()
         settings = [REFUSED_SETTINGS_PREFIX + shortage] if shortage else []
-        return [*settings, *faults, *relays, *missing_copies]
+        return [*settings, *faults, *forwarded, *missing_copies]
 
     def find_file_shortage(self) -> str | None:
         """Return why the run keeps the ledger's settings, although the run file's are newer."""

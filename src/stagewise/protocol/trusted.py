@@ -179,7 +179,7 @@ class Poll(Message, frozen=True):
     """Why the run does not advance, for the volunteers. Empty while it trains."""
 
 
-class OpenRelay(Message, frozen=True):
+class OpenForwarding(Message, frozen=True):
     """The coordinator forwards the receiver's messages on this connection to `peer_name`."""
 
     peer_name: str

@@ -31,7 +31,7 @@ from stagewise.protocol.trusted import (
     Abort,
     Capacity,
     HandOff,
-    OpenRelay,
+    OpenForwarding,
     Plan,
     Poll,
     Prepare,
@@ -219,7 +219,7 @@ class Verifier:
             return Done()
         if isinstance(message, StoreBlobs) and message.epoch > self._mirror.state.epoch:
             return self._store_after_ledger(message)
-        if isinstance(message, OpenRelay):
+        if isinstance(message, OpenForwarding):
             self._peers.adopt_connection(message.peer_name, message.channel, connection)
             return Done()
         if isinstance(message, MIRROR_REQUESTS):

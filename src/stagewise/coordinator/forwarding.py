@@ -6,14 +6,14 @@ import itertools
 from collections.abc import Collection
 
 from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.trusted import OpenRelay
+from stagewise.protocol.trusted import OpenForwarding
 from stagewise.transport.peers import Peers
 
-RELAYED_CHANNELS = ("hand_offs", "blobs", "blob-chunks")
+FORWARDED_CHANNELS = ("hand_offs", "blobs", "blob-chunks")
 RETRY_SECONDS = 0.2
 
 
-class LinkRelay:
+class LinkForwarder:
     """The coordinator dials both ends, because verifiers need no access to its port."""
 
     def __init__(self, peers: Peers, group: asyncio.TaskGroup) -> None:
@@ -26,7 +26,7 @@ class LinkRelay:
             (source, destination, channel)
             for link in links
             for source, destination in itertools.permutations(link, 2)
-            for channel in RELAYED_CHANNELS
+            for channel in FORWARDED_CHANNELS
         ]
         for route in [route for route in self._tasks if route not in routes]:
             self._tasks.pop(route).cancel()
@@ -42,7 +42,7 @@ class LinkRelay:
 
     async def _forward_messages(self, source: str, destination: str, channel: str) -> None:
         """Both connections close together, so no message is lost from the middle of a stream."""
-        key, reason = f"relay {source} {destination} {channel}", "the coordinator's relay ended"
+        key, reason = f"forward {source} {destination} {channel}", "the forwarding has ended"
         with contextlib.ExitStack() as stack:
             outgoing = await self._peers.get_connection(destination, key)
             stack.callback(outgoing.close, reason)
@@ -50,5 +50,5 @@ class LinkRelay:
             stack.callback(incoming.close, reason)
             outgoing.closed.add_done_callback(lambda _: incoming.close(reason))
             incoming.handler = lambda message: outgoing.call(message, Message)
-            await incoming.call(OpenRelay(destination, channel), Done)
+            await incoming.call(OpenForwarding(destination, channel), Done)
             await asyncio.shield(incoming.closed)
