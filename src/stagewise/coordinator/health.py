@@ -23,6 +23,10 @@ MIN_FAILOVER_SECONDS = 5 * POLL_SECONDS
 LATENCY_SAMPLE_COUNT = 50
 # On an overloaded cluster every verifier answers slowly, and the timeout grows with the median.
 LATENCY_RATIO = 4
+# Machines fail independently, so several that fall silent within this many timeouts are probably
+# overloaded. Their stages would overload the others too. See journal/overloaded-verifiers.md.
+OVERLOAD_TIMEOUT_COUNT = 15
+MAX_SILENCE_RATIO = 8
 # A verifier gets its stages back after it has been healthy for this many timeouts.
 STABLE_TIMEOUT_COUNT = 3
 WORKER_ACCESS_TIMEOUT_COUNT = 5
@@ -38,6 +42,11 @@ MAX_BACKOFF_SECONDS = 3600.0
 class _VerifierHealth:
     report: VerifierReport | None = None
     silent_seconds: float = 0.0
+    is_disconnected: bool = True
+    """Whether it has never replied, or has closed the connection, as when its process exits."""
+    seconds_since_delay: float = math.inf
+    """Since the start of its last silence of half of `failover_seconds` on an open connection."""
+    is_timed_out: bool = False
     responsive_seconds: float = 0.0
     """The time since the verifier was last silent for half of the timeout."""
     catch_up_seconds: float = 0.0
@@ -183,7 +192,7 @@ class HealthMonitor:
         health = self._verifiers.get(name)
         if health is None:
             return f"{name} is no longer in cluster.verifiers"
-        if health.silent_seconds > self._timeout_seconds:
+        if health.is_timed_out:
             return f"{name} has not answered for {health.silent_seconds:.0f} s"
         if health.report is not None and health.report.disk_error is not None:
             return f"{name} cannot write to its disk: {health.report.disk_error}"
@@ -252,6 +261,20 @@ class HealthMonitor:
                 if health and not health.latencies and health.silent_seconds > POLL_SECONDS:
                     health.silent_seconds = max(health.silent_seconds, seconds)
 
+    def _apply_timeouts(self) -> None:
+        """A verifier that may only be busy gets `failover_seconds` for each delayed machine."""
+        delayed_machines = set()
+        for name, health in self._verifiers.items():
+            health.seconds_since_delay += POLL_SECONDS
+            if not health.is_disconnected and health.silent_seconds > self._failover_seconds / 2:
+                health.seconds_since_delay = health.silent_seconds
+            if health.seconds_since_delay < OVERLOAD_TIMEOUT_COUNT * self._failover_seconds:
+                delayed_machines.add(self._machines[name] if self._machines else name)
+        busy_seconds = min(len(delayed_machines), MAX_SILENCE_RATIO) * self._failover_seconds
+        for health in self._verifiers.values():
+            seconds = max(self._timeout_seconds, 0.0 if health.is_disconnected else busy_seconds)
+            health.is_timed_out |= health.silent_seconds > seconds
+
     def _advance_backoffs(self) -> None:
         reports = {name: item.report for name, item in self._verifiers.items() if item.report}
         self._worker_access.advance_time(reports, POLL_SECONDS)
@@ -284,6 +307,7 @@ class HealthMonitor:
                 is_behind = health.report.ledger_length < self.ledger_length
                 health.lag_seconds = health.lag_seconds + POLL_SECONDS if is_behind else 0.0
         self._adopt_reported_silence()
+        self._apply_timeouts()
         self._exclude_for_failed_links()
         self._advance_backoffs()
         for name, health in self._verifiers.items():
@@ -309,12 +333,14 @@ class HealthMonitor:
             except (ConnectionError, RequestError):
                 # After a reboot, a call on another channel would wait for the next keepalive.
                 if health.report is not None:
+                    health.is_disconnected = True
                     self._peers.disconnect(name)
                 health.report = None
             else:
                 if health.report is None or report.ledger_length != health.report.ledger_length:
                     health.lag_seconds = 0.0
                 health.report, health.silent_seconds = report, 0.0
+                health.is_disconnected = health.is_timed_out = False
                 if report.capacity is not None and report.is_current:
                     self.last_capacities[name] = report.capacity
                 health.latencies.append(min(loop.time() - start_time, self._failover_seconds))

@@ -62,7 +62,10 @@ class StageDetector:
         return worker_states.get_state(self.get_record(worker_id), self.attempt_number)
 
     def count_strikes(self, worker_id: int) -> int:
-        return worker_states.count_strikes(self.get_record(worker_id), self.attempt_number)
+        record = self.state.records.get(worker_id, _EMPTY_RECORD)
+        if not record.strike_attempts:  # Each vote asks for each of its workers.
+            return 0
+        return worker_states.count_strikes(record, self.attempt_number)
 
     def has_recent_strike(self, worker_id: int) -> bool:
         return worker_states.has_recent_strike(self.get_record(worker_id), self.attempt_number)

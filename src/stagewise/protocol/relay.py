@@ -33,13 +33,19 @@ class JoinRelay(Message, frozen=True):
     address: str
 
 
+class FindOwner(Message, frozen=True):
+    """Like `JoinRelay`, but it opens no session, even if the receiver owns the stage."""
+
+    stage_index: int
+
+
 class RelayAdmission(Message, frozen=True):
     """The reply to `JoinRelay`. Unless `owner` is the replying verifier, the relay dials it."""
 
     owner: str
     verifiers: dict[str, str]
     timeout_seconds: float
-    """After this much silence, either end closes the session."""
+    """After this much silence, the verifier closes the session, and the relay sends `FindOwner`."""
 
 
 class ExpectWorker(Message, frozen=True):

@@ -1,13 +1,14 @@
 """The relay node: adds its machine's link and cores to one stage, and stores nothing."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 
 from stagewise import __version__
 from stagewise.config import RunConfig
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.relay import FetchPayload, JoinRelay, RelayAdmission
+from stagewise.protocol.relay import FetchPayload, FindOwner, JoinRelay, RelayAdmission
 from stagewise.protocol.worker import JoinChannel
 from stagewise.relay.session import RelaySession
 from stagewise.relay.store import RelayError
@@ -19,6 +20,8 @@ from stagewise.transport.peers import get_relay_addresses, get_verifier_addresse
 logger = logging.getLogger(__name__)
 
 RETRY_SECONDS = 0.5
+MAX_SILENCE_RATIO = 8
+"""A silent verifier that keeps its stage may be busy, and gets this many timeouts."""
 
 
 async def run_relay(
@@ -67,7 +70,9 @@ class _Relay:
                 return admission.owner
             logger.info("serving stage %d for %s", self._identity.stage_index, verifier)
             self._logged_errors.clear()
-            await self._session.run(admission.timeout_seconds)
+            watching = asyncio.create_task(self._watch_owner(admission, connection))
+            connection.closed.add_done_callback(lambda _: watching.cancel())
+            await self._session.run(MAX_SILENCE_RATIO * admission.timeout_seconds)
             logger.info("the connection to %s closed: %s", verifier, connection.close_reason)
         except (ConnectionError, TimeoutError, RequestError) as error:
             if self._logged_errors.get(verifier) != (cause := str(error) or "it does not answer"):
@@ -78,6 +83,27 @@ class _Relay:
                 self._session.close()
             self._session = None
         return None
+
+    async def _watch_owner(self, admission: RelayAdmission, connection: Connection) -> None:
+        """While the verifier is silent, ask the others whether its stage has moved."""
+        others = [name for name in admission.verifiers if name != admission.owner]
+        while others:
+            byte_count = connection.received_byte_count
+            await asyncio.sleep(admission.timeout_seconds / 4)
+            if connection.received_byte_count == byte_count:
+                with contextlib.suppress(ConnectionError, TimeoutError, RequestError):
+                    async with asyncio.timeout(admission.timeout_seconds / 2):
+                        owner = await self._find_owner(self._host.random.choice(others))
+                    if owner != admission.owner:
+                        connection.abort(f"its stage has moved to {owner}")
+
+    async def _find_owner(self, verifier: str) -> str:
+        connection = await self._host.network.connect(self._verifiers[verifier], verifier)
+        try:
+            request = FindOwner(self._identity.stage_index)
+            return (await connection.call(request, RelayAdmission)).owner
+        finally:
+            connection.close("the relay has its answer")
 
     def _accept_connection(self, connection: Connection) -> None:
         connection.handler = functools.partial(self._handle_message, connection)

@@ -16,7 +16,13 @@ from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
-from stagewise.protocol.relay import FetchPayload, JoinRelay, PayloadContent, RelayAdmission
+from stagewise.protocol.relay import (
+    FetchPayload,
+    FindOwner,
+    JoinRelay,
+    PayloadContent,
+    RelayAdmission,
+)
 from stagewise.protocol.storage import (
     BLOB_REQUESTS,
     MIRROR_REQUESTS,
@@ -207,6 +213,8 @@ class Verifier:
             return self._get_relays(message.stage_index).fetch_payload(message)
         if isinstance(message, JoinRelay):
             return self._admit_relay(connection, message)
+        if isinstance(message, FindOwner):
+            return self._create_admission(message.stage_index)
         if isinstance(message, StageMessage):
             return self._run_phase(message)
         if isinstance(message, Poll):
@@ -399,13 +407,16 @@ class Verifier:
     def _admit_relay(self, connection: Connection, request: JoinRelay) -> RelayAdmission:
         if request.version != __version__:
             raise RequestError("version_mismatch", f"this run needs stagewise {__version__}")
-        placements = self._mirror.state.placements
-        if not self._mirror.has_live_leader or request.stage_index >= len(placements):
-            raise RequestError("stalled", f"{self._name} waits for a coordinator")
-        if (owner := placements[request.stage_index].owner) == self._name:
+        if (admission := self._create_admission(request.stage_index)).owner == self._name:
             self._get_relays(request.stage_index).add_relay(connection, request.address)
-        verifiers = get_verifier_addresses(self._peers.cluster)
-        return RelayAdmission(owner, verifiers, self._config.cluster.failover_seconds)
+        return admission
+
+    def _create_admission(self, stage_index: int) -> RelayAdmission:
+        placements = self._mirror.state.placements
+        if not self._mirror.has_live_leader or stage_index >= len(placements):
+            raise RequestError("stalled", f"{self._name} waits for a coordinator")
+        verifiers, cluster = get_verifier_addresses(self._peers.cluster), self._config.cluster
+        return RelayAdmission(placements[stage_index].owner, verifiers, cluster.failover_seconds)
 
     def _deliver_to_inbox(self, message: HandOff | Seal) -> None:
         inbox = self._get_hosted_stage(message.stage_index).get_inbox(message.attempt)

@@ -57,10 +57,13 @@ class _Audit:
         self._has_changed = asyncio.Event()
 
     async def run(self, added_links: Sequence[WorkerLink]) -> None:
+        tasks = self._auditors.tasks
         try:
             for link in added_links:
                 self._request_reviews(link, list(self._open))
             while self._open:
+                # One seal starts an audit for each worker, and each draw reads all workers.
+                await tasks.pool.audit_slicer.wait_for_turn(tasks.host.get_unix_time)
                 self._has_changed.clear()
                 if not self._advance_votes():
                     await self._has_changed.wait()
@@ -70,8 +73,7 @@ class _Audit:
 
     def _advance_votes(self) -> bool:
         """Request the missing reviews. Return whether a claim got its verdict instead."""
-        auditors, votes = self._auditors, dict[Claim, Vote]()
-        excluded_ids = auditors.collect_excluded_ids()
+        auditors = self._auditors
         for claim in list(self._open):
             if auditors.is_rejected(claim):
                 claim.is_confirmed = False
@@ -79,12 +81,9 @@ class _Audit:
             elif claim.reviews.get(claim.worker_id, claim).digest != claim.digest:
                 auditors.refute_claim(claim, self._close_claim(claim), "its own repetition")
                 return True
-            else:
-                votes[claim] = auditors.create_vote(claim, self._auditor_count, excluded_ids)
-        # One dispute usually settles the others, and that of a hand-off costs the least.
-        if disputed := next((claim for claim, vote in votes.items() if vote.is_disputed), None):
+        disputed, votes = self._create_votes()
+        if disputed:
             auditors.record_dispute(disputed)
-            votes = {disputed: votes[disputed]}
         # A quorum has an honest worker, so a dispute need not wait for all that were asked.
         if not (disputed and votes[disputed].count_missing_digests() <= 0):
             self._draw_auditors(votes)
@@ -93,6 +92,20 @@ class _Audit:
         for claim, vote in votes.items():
             auditors.conclude_vote(claim, self._close_claim(claim), vote)
         return True
+
+    def _create_votes(self) -> tuple[Claim | None, dict[Claim, Vote]]:
+        """Return the first disputed claim with only its vote, or else the votes of all claims.
+
+        One dispute usually settles the others, and that of a hand-off costs the least.
+        """
+        auditors, count = self._auditors, self._auditor_count
+        excluded_ids = auditors.collect_excluded_ids()
+        for claim in self._open:
+            if auditors.is_contradicted(claim, excluded_ids) and (
+                (vote := auditors.create_vote(claim, count, excluded_ids)).is_disputed
+            ):
+                return claim, {claim: vote}
+        return None, {item: auditors.create_vote(item, count, excluded_ids) for item in self._open}
 
     def _draw_auditors(self, votes: dict[Claim, Vote]) -> None:
         missing_counts = {claim: vote.count_missing_digests() for claim, vote in votes.items()}

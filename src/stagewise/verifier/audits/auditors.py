@@ -65,6 +65,13 @@ class Auditors:
         """Return the workers whose reviews do not count."""
         return self._outvoted_ids | self._pool.detector.collect_evicted_ids()
 
+    def is_contradicted(self, claim: Claim, excluded_ids: Container[int]) -> bool:
+        """Every claim with a disputed vote is, and this test takes a fraction of the time."""
+        return any(
+            review.digest != claim.digest and worker_id not in excluded_ids
+            for worker_id, review in claim.reviews.items()
+        )
+
     def create_vote(self, claim: Claim, auditor_count: int, excluded_ids: Container[int]) -> Vote:
         digests = {
             key: item.digest

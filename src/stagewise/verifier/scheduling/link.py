@@ -4,10 +4,11 @@ import asyncio
 import enum
 import logging
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, count, dropwhile, islice, takewhile
+from operator import attrgetter
 from typing import Any, Protocol
 
 from stagewise.protocol.base import Message, RequestError
@@ -175,7 +176,11 @@ class WorkerLink:
     def compute_backlog(self) -> Load:
         """Return the load of the requests that a new audit would wait for."""
         requests = chain(self.pending, self._queues[Queue.AUDITS])
-        return sum_loads(self.timing.predict_load(item.cost, item.uplink) for item in requests)
+        counts = Counter(map(attrgetter("cost", "uplink"), requests))
+        return sum_loads(
+            [count * seconds for seconds in self.timing.predict_load(*arguments)]
+            for arguments, count in counts.items()
+        )
 
     def predict_delay(self) -> float:
         """Return `delay_seconds` after the queued parts of uploads, at the measured uplink."""

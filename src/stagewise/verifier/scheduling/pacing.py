@@ -26,7 +26,7 @@ class Load(NamedTuple):
     uplink: float = 0.0
 
 
-def sum_loads(loads: Iterable[Load]) -> Load:
+def sum_loads(loads: Iterable[Iterable[float]]) -> Load:
     return Load(*map(sum, zip(*loads, strict=True)))
 
 

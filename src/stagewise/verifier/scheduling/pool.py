@@ -14,6 +14,7 @@ from stagewise.detection.violators import Violators
 from stagewise.detection.worker_states import Outcome
 from stagewise.protocol.worker import DUPLICATE_KEY_REASON
 from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
+from stagewise.transport.time_slicer import TimeSlicer
 from stagewise.verifier.members import StageMembers
 from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.link import WorkerLink
@@ -69,6 +70,7 @@ class WorkerPool:
         """Of the next attempt."""
         self.flow_seconds = 0.0
         self.meter = UsageMeter()
+        self.audit_slicer = TimeSlicer()
         self.confirm_blame: Callable[[Callable[[], object]], object] = lambda blame: blame()
         """Calls its argument, unless a trusted node may have caused a worker's failure."""
         self._departed_timings: dict[int, LinkTiming] = {}

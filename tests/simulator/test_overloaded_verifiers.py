@@ -1,0 +1,67 @@
+"""Verifiers whose event loops are blocked in turn. A pause of the process stands for that."""
+
+import asyncio
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from stagewise.testing.simulator.relay_scenarios import RelayLossSimulation
+from tests.simulator.test_verifier_faults import get_status, run_episode
+
+pytestmark = pytest.mark.usefixtures("single_thread")
+
+BLOCKED_SECONDS = 3.0
+
+
+def has_five_verifiers(cluster):
+    return len(cluster.verifiers) == 5 and len(cluster.stage_workers) == 3
+
+
+def list_owners(simulation):
+    return [stage.owner for stage in get_status(simulation).stages]
+
+
+async def block_verifiers(simulation, *indices):
+    resumptions = [
+        simulation.injector.pause_process(simulation.cluster.verifiers[index]) for index in indices
+    ]
+    await asyncio.sleep(BLOCKED_SECONDS)
+    for resume in resumptions:
+        resume()
+
+
+def test_verifiers_that_are_blocked_together_keep_their_stages():
+    async def run(simulation, owner):
+        assignment_count = simulation._counts["Assignment"]
+        for indices in ((0, 1), (2, 3), (4,)):
+            await block_verifiers(simulation, *indices)
+            await asyncio.sleep(0.5)
+        await simulation.require_commits(3)
+        assert simulation._counts["Assignment"] == assignment_count
+
+    run_episode(run, has_five_verifiers)
+
+
+class BlockedOwnerSimulation(RelayLossSimulation):
+    def draw_scenario(self):
+        scenario = super().draw_scenario()
+        verifiers = tuple(f"verifier-{index}:1" for index in range(5))
+        cluster = replace(scenario.config.cluster, verifiers=verifiers)
+        return dataclasses.replace(scenario, config=replace(scenario.config, cluster=cluster))
+
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(1)
+        await self._wait_for_progress(self._are_relays_used, "all relays are used", 200)
+        refusal_count = self._counts["Refusal"]
+        await block_verifiers(self, 0, 1)
+        await self.require_commits(4)
+        assert self._counts["Refusal"] == refusal_count
+        self.cluster.verifiers[0].cut_power()
+        assert await self._wait_until(lambda: "verifier-0" not in list_owners(self), 5)
+        assert await self._wait_until(self._are_relays_used, 5)
+
+
+def test_relays_stay_with_a_blocked_verifier_and_leave_a_replaced_one():
+    BlockedOwnerSimulation(2).run()
