@@ -311,6 +311,7 @@ Up to release 0.5.0:
 
 - [Blobs are deleted only after a successor is verified](blobs-wait-for-a-successor.md)
 - [What a failover costs under load](failover-under-load.md)
+- [Overloaded verifiers were replaced in a cascade](overloaded-verifiers.md)
 - [Restarted disks need evidence from outside](restarts-need-outside-evidence.md)
 
 Up to release 0.5.0:
