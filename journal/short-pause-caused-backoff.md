@@ -15,3 +15,8 @@ The budgets of all workers together refill at 30% of the run's time, so a hostil
 **Cost.** With the default timeout, an attacker on a small model can be late about three more times before its first backoff.
 
 **Tests.** `tests/verifier/test_deadlines.py`.
+
+## A pause ended an earlier backoff
+
+A simulator seed showed a worker whose backoff to attempt 41 ended at 17. It was late during that backoff, and the pause then set the shortest one.
+A pause is now excused only outside a backoff. The test is `test_pause_does_not_end_the_backoff_of_an_earlier_failure`.

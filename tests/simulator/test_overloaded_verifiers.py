@@ -6,6 +6,8 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from stagewise.protocol.status import RemoveVerifiers
+from stagewise.relay.node import _Relay
 from stagewise.testing.simulator.relay_scenarios import RelayLossSimulation
 from tests.simulator.test_verifier_faults import get_status, run_episode
 
@@ -59,9 +61,33 @@ class BlockedOwnerSimulation(RelayLossSimulation):
         await self.require_commits(4)
         assert self._counts["Refusal"] == refusal_count
         self.cluster.verifiers[0].cut_power()
-        assert await self._wait_until(lambda: "verifier-0" not in list_owners(self), 5)
-        assert await self._wait_until(self._are_relays_used, 5)
+        assert await self._wait_until(  # Without the other verifiers' answer, they wait for 16 s.
+            lambda: "verifier-0" not in list_owners(self) and self._are_relays_used(), 12
+        )
 
 
 def test_relays_stay_with_a_blocked_verifier_and_leave_a_replaced_one():
     BlockedOwnerSimulation(2).run()
+
+
+class RemovedVerifierSimulation(BlockedOwnerSimulation):
+    async def run_episodes(self):
+        self.start_machines()
+        await self._wait_for_progress(self._are_relays_used, "all relays are used", 200)
+        epoch_count = self._counts["Epoch"]
+        self.cluster.start_operator(RemoveVerifiers(("verifier-4",)))
+        await self._wait_for_progress(lambda: self._counts["Epoch"] > epoch_count, "it is removed")
+        await self.require_commits(1)
+        await self._wait_for_progress(self._are_relays_used, "all relays are used", 200)
+
+
+def test_relays_learn_of_a_change_of_verifiers(monkeypatch):
+    watch_owner, known_names = _Relay._watch_owner, {}
+
+    def record_admission(relay, admission, connection):
+        known_names[relay] = list(admission.verifiers)
+        return watch_owner(relay, admission, connection)
+
+    monkeypatch.setattr(_Relay, "_watch_owner", record_admission)
+    RemovedVerifierSimulation(2).run()
+    assert known_names and all(len(names) == 4 for names in known_names.values())

@@ -93,6 +93,15 @@ def test_delay_outlasts_an_error_and_a_reconnection(error):
     assert pool.links[0].timing.delay_seconds == pytest.approx(0.225, rel=0.05)
 
 
+def test_pause_does_not_end_the_backoff_of_an_earlier_failure():
+    pool = create_pool()
+    for event in 2 * [Outcome.FAILURE, Outcome.PASS]:
+        pool.detector.apply_event(0, event)
+    backoff_end = pool.detector.get_record(0).backoff_end
+    run_in_virtual_time(measure_wait(pool, HAND_OFF, 1.9))
+    assert pool.detector.get_record(0).backoff_end >= backoff_end
+
+
 @pytest.mark.parametrize("pause_seconds", [1.9, 2.2])
 def test_one_pause_costs_a_probe_and_the_shortest_backoff(pause_seconds):
     pool, states = create_pool(), []

@@ -252,7 +252,11 @@ class Verifier:
         self._successors.follow_ledger()
         if self._mirror.state.succession:
             self._admissions.disconnect_workers()
+        cluster = self._peers.cluster
         self._peers.add_verifiers(self._mirror.state.verifiers)
+        if cluster != self._peers.cluster:  # A relay learns the addresses when it joins.
+            for stage in filter(None, (hosted.stage for hosted in self._stages.values())):
+                stage.workers.relays.disconnect_relays("the verifiers have changed")
         self._prober.add_verifiers(self._mirror.state.verifiers)
         self._blobs.ledger_length = self._mirror.state.length
         self._blobs.epoch = self._prober.epoch = self._mirror.state.epoch

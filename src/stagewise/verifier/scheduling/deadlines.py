@@ -131,7 +131,9 @@ class Deadlines:
     def _abandon_link(self, link: WorkerLink) -> None:
         """Peers take over at once. Only the reply shows whether the worker had merely paused."""
         detector, worker_id = self._pool.detector, link.worker_id
-        was_verified = detector.get_record(worker_id).is_verified
+        record = detector.get_record(worker_id)
+        # In a backoff, the pause would also end the backoff of the earlier failure.
+        can_pause = record.is_verified and record.backoff_end <= detector.attempt_number
         self._pool.deactivate_link(link)
         request, records = link.pending[0], list[object]()
 
@@ -143,6 +145,6 @@ class Deadlines:
             is_current = detector.get_record(worker_id) in records
             return is_current and detector.apply_event(worker_id, Outcome.PAUSE)
 
-        if was_verified:
+        if can_pause:
             self._pool.confirm_blame(lambda: records.append(detector.get_record(worker_id)))
             request.report_pause = report_pause
