@@ -125,7 +125,7 @@ async def _request_link_sample(link: WorkerLink, size: int) -> float:
     """Return the seconds from the request to the reply."""
     start_time = asyncio.get_running_loop().time()
     cost, timing = RequestCost(RequestKind.TRANSFER, reply_size=size), link.timing
-    timing.link_sample_seconds = size / (timing.planned_speed or timing.speed).uplink
+    timing.link_sample_seconds = size / timing.deadline_speed.uplink
     await link.send_request(MeasureLink(size), LinkSample, cost, Queue.AUDITS)
     timing.link_sample_seconds = 0.0
     return asyncio.get_running_loop().time() - start_time

@@ -27,7 +27,7 @@ class UploadTransfer:
         self._tasks = tasks
         self.attempt_number = tasks.attempt.number
         self._source = source
-        self._planned_uplink = (source.timing.planned_speed or source.timing.speed).uplink
+        self._planned_uplink = source.timing.deadline_speed.uplink
         """A lower estimate would qualify a slow colluder of `source` for a part."""
         self._claim = claim
         self._size = tasks.codecs.get_gradient_codec(claim.upload_format.codec).payload_size
@@ -101,7 +101,7 @@ class UploadTransfer:
         """Request one part from the auditor, or return False if it would not arrive sooner."""
         timing = link.timing
         size = timing.compute_slice_size(timing.uplink)
-        seconds = timing.latency_seconds + size / (timing.planned_speed or timing.speed).uplink
+        seconds = timing.latency_seconds + size / timing.deadline_speed.uplink
         # Its deadlines allow its slowness for each request.
         seconds += (1 + len(link.pending)) * timing.speed.sum_slowness([RequestKind.TRANSFER])
         if not self._is_running or link not in self._auditors or link.is_overdue:

@@ -100,9 +100,7 @@ class ShareCheck:
         sources = [] if failed.has_source_failed else [self.link]
         if not self._auditors.needs_quorum(upload):
             sources += [links[key] for key in upload.list_supporter_ids()[1:] if key in links]
-        for link in sorted(
-            sources, key=lambda link: -(link.timing.planned_speed or link.timing.speed).uplink
-        ):
+        for link in sorted(sources, key=lambda link: -link.timing.deadline_speed.uplink):
             if link.is_overdue or link.worker_id in self._auditors.collect_excluded_ids():
                 continue
             if await UploadTransfer(self._tasks, link, upload).fetch_payload():

@@ -208,7 +208,7 @@ class WorkerLink:
             message, reply_type, cost, queue, replica_hash, has_deadline, result, route
         )
         request.on_late_reply = on_late_reply
-        request.uplink = (self.timing.planned_speed or self.timing.speed).uplink
+        request.uplink = self.timing.deadline_speed.uplink
         if isinstance(message, WeightsDelta):
             self._blocked.setdefault(message.replica_hash, [])
         if replica_hash in self._blocked:

@@ -177,6 +177,11 @@ class LinkTiming:
         return Speed(self.uplink, self.downlink, self._slowness)
 
     @property
+    def deadline_speed(self) -> Speed:
+        """The one that deadlines follow. Unlike `speed`, the worker cannot steer it in a task."""
+        return self.planned_speed or self.speed
+
+    @property
     def latency_seconds(self) -> float:
         """The round trip, download and computation of one microbatch, without queueing."""
         samples = sorted(self._latencies) or [0.0]
@@ -203,7 +208,7 @@ class LinkTiming:
 
     def compute_allowed_seconds(self, cost: RequestCost, min_uplink: float = 0.0) -> float:
         """Return how long a request may be the worker's oldest before it causes a delay."""
-        uplink, downlink, slowness = self.planned_speed or self.speed
+        uplink, downlink, slowness = self.deadline_speed
         # An estimate that no download has confirmed can be far too high.
         downlink = min(downlink, self._peak_download_rate or math.inf)
         speed = Speed(max(uplink, min_uplink), downlink, slowness)
