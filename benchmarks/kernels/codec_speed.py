@@ -103,7 +103,7 @@ def measure_delta(layout: StageLayout, replica: torch.Tensor) -> float:
     delta = codec.encode_delta(replica.cpu() * 1.01, replica.cpu())
 
     def apply_delta() -> torch.Tensor:
-        return codec.apply_deltas(replica, [codec.import_delta(delta, device)])
+        return codec.apply_deltas(replica, codec.import_delta(delta, device))
 
     assert torch.equal(apply_delta().cpu(), codec.apply_delta(replica.cpu(), delta))
     print(f"replica delta: {len(delta) / 1e6:.3f} MB")

@@ -152,7 +152,7 @@ def test_delta_gives_one_replica(name, seed):
     replica, weights = (rows.clamp(-1e15, 1e15).flatten() for rows in (replica, weights))
     codec = ReplicaCodec(create_flat_layout(shape[1], len(replica)), name)
     delta = codec.encode_delta(weights, replica)
-    imported = codec.import_delta(delta, CPU_DEVICE)
+    (imported,) = codec.import_delta(delta, CPU_DEVICE)
     assert_equal_in_both_modes(
         lambda: view_bytes(codec.apply_delta(replica, delta)),
         lambda: view_bytes(codec.apply_with_torch(replica, imported, torch.empty_like(replica))),

@@ -92,7 +92,7 @@ def test_half_bit_delta_is_the_one_bit_delta_where_the_difference_is_largest(hid
     end = int(result.nonzero()[-1]) + 1
     assert 0.4 * count < end < 0.6 * count and len(delta) < 0.6 * dense.delta_size
     assert torch.equal(result[:end], expected[:end])
-    imported = sparse.import_delta(delta, torch.device("cpu"))
+    (imported,) = sparse.import_delta(delta, torch.device("cpu"))
     assert torch.equal(sparse.apply_with_torch(replica, imported, torch.empty(count)), result)
     assert len(sparse.apply_delta(replica, b"\xff" * len(delta))) == count
 
@@ -111,3 +111,21 @@ def test_half_bit_delta_keeps_output_projections_as_close_as_other_matrices():
         replica = codec.apply_delta(replica, codec.encode_delta(weights, replica))
     errors = (weights - replica) / rates
     assert errors[is_output].std() < 1.2 * errors[~is_output].std()
+
+
+@pytest.mark.parametrize(("pass_count", "max_error"), [(1, 0.7), (2, 0.42)])
+def test_half_bit_codec_applies_whole_passes_alike_on_each_path(pass_count, max_error):
+    layout = create_layout(ModelConfig(), 1)
+    codec, generator = ReplicaCodec(layout, "int0.5"), torch.Generator().manual_seed(0)
+    weights, replica = torch.randn(2, layout.parameter_count, generator=generator)
+    delta = codec.encode_delta(weights, replica, pass_count)
+    assert len(delta) == codec.get_delta_size(pass_count)
+    result = codec.apply_delta(replica, delta)
+    assert (weights - result).std() < max_error * (weights - replica).std()
+    imported = codec.import_delta(delta, torch.device("cpu"))
+    assert torch.equal(codec.apply_deltas(replica, imported), result)
+    assert torch.equal(codec.rebuild_range(replica, imported, 3000, 9000), result[3000:9000])
+    codec.apply_delta_in_place(replica, delta, len(replica))
+    assert torch.equal(replica, result)
+    with pytest.raises(CodecError):
+        codec.apply_delta(replica, bytes(codec.get_delta_size(3)))

@@ -218,3 +218,12 @@ def test_moments_are_equal_before_and_after_they_are_computed(config, monkeypatc
     snapshot = serialize_state(state)
     assert all(moment.any() for moment in state.moments.compute_tensors())
     assert serialize_state(state) == snapshot
+
+
+def test_deltas_are_whole_during_the_ramp_and_their_logs_replay():
+    initial_state, updates = run_steps(RunConfig(training=TrainingConfig(overlap_ramp_steps=3)))
+    sizes = map(ReplicaCodec(LAYOUT, "int0.5").get_delta_size, (2, 1, 1, 0))
+    assert [len(update.replica_delta) for update in updates] == list(sizes)
+    logs = [update.log for update in updates]
+    state = rebuild_state(LAYOUT, serialize_state(initial_state), logs)
+    assert torch.equal(state.replica, updates[-1].state.replica)

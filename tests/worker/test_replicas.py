@@ -199,5 +199,5 @@ def test_accelerator_delta_has_the_bits_of_the_cpu_kernel(name, device, monkeypa
     codec, replica = ReplicaCodec(LAYOUT, name), create_initial_weights(LAYOUT, 0)
     delta = codec.encode_delta(create_initial_weights(LAYOUT, 1), replica)
     expected, actual = codec.apply_delta(replica, delta), replica.to(device)
-    codec.apply_with_torch(actual, codec.import_delta(delta, actual.device), actual)
+    codec.apply_with_torch(actual, *codec.import_delta(delta, actual.device), actual)
     assert hash_weights(actual) == hash_weights(expected)

@@ -90,7 +90,7 @@ def _generate_replica_results(name: str, device: torch.device) -> Iterator[Buffe
     # Any two of these bytes are a scale of 0, a subnormal one, or one in [2**-53, 1].
     draws = np.frombuffer(draw_bytes(name, codec.delta_size), np.uint8)
     delta = np.array([0, 0x25, 0x3A, 0x33], np.uint8)[draws % 4]
-    yield view_bytes(codec.apply_deltas(replica, [codec.import_delta(delta.data, device)]))
+    yield view_bytes(codec.apply_deltas(replica, codec.import_delta(delta.data, device)))
 
 
 _GENERATORS: dict[str, Callable[[str, torch.device], Iterator[Buffer]]] = {

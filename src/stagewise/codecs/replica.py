@@ -5,7 +5,7 @@ is one bfloat16 scale for each block, then the packed codes. Applying it compute
 `replica + scale * level`. The product of a bfloat16 and a small integer is exact in float32, so the
 result has one IEEE 754 rounding and is identical on every device, with or without fused
 multiply-add. A scale of 0 keeps a subnormal weight, also where arithmetic would flush it.
-`int0.5` sends half of such a delta.
+`int0.5` sends half of such a delta, or up to `MAX_PASS_COUNT` whole ones that apply in sequence.
 """
 
 import copy
@@ -43,6 +43,7 @@ from stagewise.protocol.parts import Buffer
 
 BIT_COUNTS = {"int0.5": 1, "int1": 1, "int2": 2}
 MAX_BLOCK_SIZE = 256
+MAX_PASS_COUNT = 2
 SIGN_GAIN = 1.35
 """The scale of a 1-bit delta over the block's mean magnitude. Any value below 2 reduces the error.
 The value 1 is best for one step, but lags a moving master. See journal/replica-delta.md."""
@@ -187,7 +188,7 @@ class ReplicaCodec:
         block_count = self._parameter_count // block_size
         self.packing = BlockPacking(block_count, block_size, BIT_COUNTS[name])
         self._scales_size = 2 * block_count
-        self.delta_size = self._scales_size + self.packing.packed_size
+        self.delta_size = self._pass_size = self._scales_size + self.packing.packed_size
         if name == "int0.5":
             self._sparse = SparseDeltaCodec(layout, self.packing)
             self.delta_size = self._sparse.payload_size
@@ -205,34 +206,44 @@ class ReplicaCodec:
         check_payload_size("the full replica", len(payload), self.full_size)
         return decode_floats(payload, "float32")
 
-    def encode_delta(
-        self, weights: Tensor, replica: Tensor, sign_gain: float = SIGN_GAIN
-    ) -> memoryview:
-        """Return a delta that moves `replica` towards `weights`."""
+    def get_delta_size(self, pass_count: int) -> int:
+        """Return the size of the result of `encode_delta`."""
+        return pass_count * self._pass_size if self._sparse and pass_count else self.delta_size
+
+    def encode_delta(self, weights: Tensor, replica: Tensor, pass_count: int = 0) -> memoryview:
+        """Return a delta that moves `replica` towards `weights`.
+
+        With a positive `pass_count`, `int0.5` sends that many whole deltas in place of half of one.
+        """
         if self.name == "float32":
             return self.encode_full(weights)
-        packed = np.empty(self.packing.packed_size, np.uint8)
-        scales = torch.empty(self.packing.block_count)
-        blocks = (self._view_blocks(weights), self._view_blocks(replica))
-        operands = (*blocks, self.packing.bit_count, sign_gain, packed, scales.numpy())
-        self.packing.process_blocks(functools.partial(_encode_range, *operands))
-        parts = view_bytes(scales.bfloat16()), packed.data
-        return self._sparse.select_segments(*parts) if self._sparse else concatenate_buffers(parts)
+        if self._sparse and not pass_count:
+            return self._sparse.select_segments(*self._encode_pass(weights, replica, SIGN_GAIN))
+        parts: list[Buffer] = []
+        for _ in range(pass_count - 1 if self._sparse else 0):
+            parts.append(concatenate_buffers(self._encode_pass(weights, replica, 1.0)))
+            replica = self.apply_delta(replica, parts[-1])
+        return concatenate_buffers([*parts, *self._encode_pass(weights, replica, SIGN_GAIN)])
 
     def apply_delta(self, replica: Tensor, delta: Buffer) -> Tensor:
         """Return the next replica as a new tensor."""
-        delta = self._expand_delta(delta)
+        passes = self._expand_delta(delta)
         if self.name == "float32":
             return decode_floats(delta, "float32")
-        return self._apply_on_cpu(replica, delta, allocate_floats(self._parameter_count))
+        output = allocate_floats(self._parameter_count)
+        for payload in passes:
+            replica = self._apply_on_cpu(replica, payload, output)
+        return output
 
     def apply_delta_in_place(self, replica: Tensor, delta: Buffer, stop: int) -> None:
         """Apply an integer delta to the blocks of `replica` that begin before index `stop`."""
-        self._apply_on_cpu(replica, self._expand_delta(delta), replica, stop)
+        for payload in self._expand_delta(delta):
+            self._apply_on_cpu(replica, payload, replica, stop)
 
-    def import_delta(self, delta: Buffer, device: torch.device) -> Tensor:
-        """Return a copy of `delta` on `device`, for `apply_deltas`."""
-        return torch.tensor(np.frombuffer(self._expand_delta(delta), np.uint8), device=device)
+    def import_delta(self, delta: Buffer, device: torch.device) -> list[Tensor]:
+        """Return a copy of each pass of `delta` on `device`, for `apply_deltas`."""
+        arrays = (np.frombuffer(payload, np.uint8) for payload in self._expand_delta(delta))
+        return [torch.tensor(array, device=device) for array in arrays]
 
     def apply_deltas(
         self, replica: Tensor, deltas: Sequence[Tensor], is_in_place: bool = False
@@ -288,9 +299,24 @@ class ReplicaCodec:
             torch.where(is_kept, patterns, sums.view(torch.int32), out=targets.view(torch.int32))
         return output
 
-    def _expand_delta(self, delta: Buffer) -> Buffer:
+    def _encode_pass(
+        self, weights: Tensor, replica: Tensor, sign_gain: float
+    ) -> tuple[Buffer, Buffer]:
+        """Return the scales and the codes of one whole delta."""
+        packed = np.empty(self.packing.packed_size, np.uint8)
+        scales = torch.empty(self.packing.block_count)
+        blocks = (self._view_blocks(weights), self._view_blocks(replica))
+        operands = (*blocks, self.packing.bit_count, sign_gain, packed, scales.numpy())
+        self.packing.process_blocks(functools.partial(_encode_range, *operands))
+        return view_bytes(scales.bfloat16()), packed.data
+
+    def _expand_delta(self, delta: Buffer) -> list[Buffer]:
+        """Return the payload of each pass. The size of `delta` identifies its format."""
+        if self._sparse and len(delta) in map(self.get_delta_size, range(1, MAX_PASS_COUNT + 1)):
+            starts = range(0, len(delta), self._pass_size)
+            return [memoryview(delta)[start : start + self._pass_size] for start in starts]
         check_payload_size(f"the {self.name} replica delta", len(delta), self.delta_size)
-        return self._sparse.expand_payload(delta) if self._sparse else delta
+        return [self._sparse.expand_payload(delta) if self._sparse else delta]
 
     def _apply_on_cpu(
         self, replica: Tensor, delta: Buffer, output: Tensor, stop: int | None = None
@@ -320,5 +346,5 @@ def _select_delta_kernel(name: str, device: torch.device) -> Callable[..., Tenso
     codec, replica = ReplicaCodec(layout, name), torch.arange(layout.parameter_count).sin()
     delta = codec.encode_delta(1.01 * replica, replica)
     values = replica.to(device, copy=True)
-    apply_fused_delta(codec.packing, values, codec.import_delta(delta, device), values)
+    apply_fused_delta(codec.packing, values, codec.import_delta(delta, device)[0], values)
     return apply_fused_delta if values.cpu().equal(codec.apply_delta(replica, delta)) else None

@@ -33,3 +33,15 @@ def compute_depth(config: TrainingConfig, step: int) -> int:
     if step >= config.overlap_ramp_steps:
         return config.max_steps_in_flight
     return 1 + (config.max_steps_in_flight - 1) * step // config.overlap_ramp_steps
+
+
+def compute_delta_pass_count(config: TrainingConfig, step: int) -> int:
+    """Return the `pass_count` of the replica delta of the zero-based `step`.
+
+    A coarse replica in the first steps raises the final loss, and the links are mostly idle until
+    the depth is full. See journal/replica-delta.md.
+    """
+    depth = compute_depth(config, step)
+    if depth == config.max_steps_in_flight:
+        return 0
+    return 2 if depth == 1 else 1

@@ -35,6 +35,7 @@ from stagewise.training.optimizer import (
     list_moment_coefficients,
     list_weight_coefficients,
 )
+from stagewise.training.schedule import compute_delta_pass_count
 from stagewise.training.step_kernels import apply_direction, log_gradient
 from stagewise.training.update_codec import LoggedFields, UpdateCodec, ValueType
 
@@ -117,12 +118,13 @@ def apply_gradient(
     mask = create_muon_mask(layout, scalars.uses_muon)
     update_codec = UpdateCodec(value_type, mask, len(weights))
     moments = state.moments.compute_tensors()  # It releases the previous log.
-    size = update_codec.payload_size + (0 if codec.name == "float32" else codec.delta_size)
-    buffer = allocate_bytes(size + 2 * _LOG_MARGIN_BYTES)
+    pass_count = compute_delta_pass_count(config.training, state.version)
+    delta_size = 0 if codec.name == "float32" else codec.get_delta_size(pass_count)
+    buffer = allocate_bytes(update_codec.payload_size + delta_size + 2 * _LOG_MARGIN_BYTES)
     payload = buffer[_LOG_MARGIN_BYTES:][: update_codec.payload_size]
     fields = update_codec.view_fields(payload)
     replica = _run_optimizer(state, layout, scalars, fields, weights)
-    delta = codec.encode_delta(replica, state.replica)
+    delta = codec.encode_delta(replica, state.replica, pass_count)
     if codec.name != "float32":
         del replica  # The next allocation reuses its memory.
         replica = codec.apply_delta(state.replica, delta)

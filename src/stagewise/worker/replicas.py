@@ -49,18 +49,18 @@ _INTEGER_TYPES = {
 
 @dataclass(eq=False)
 class _Version:
-    """Has `values`, or can be rebuilt from `source`: its base and its delta."""
+    """Has `values`, or can be rebuilt from `source`: its base and its imported delta."""
 
     replica_hash: str
     values: Tensor | None = None
-    source: "tuple[_Version, Tensor] | None" = None
+    source: "tuple[_Version, list[Tensor]] | None" = None
 
     def find_whole_ancestor(self) -> "tuple[_Version, list[Tensor]]":
         """Return the nearest version that has `values`, and the deltas from it to this one."""
         if self.values is not None or self.source is None:
             return self, []
         ancestor, deltas = self.source[0].find_whole_ancestor()
-        return ancestor, [*deltas, self.source[1]]
+        return ancestor, [*deltas, *self.source[1]]
 
 
 @dataclass(frozen=True)

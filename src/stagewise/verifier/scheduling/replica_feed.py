@@ -102,7 +102,9 @@ class ReplicaFeed:
             )
             self._deltas.pop(state.replica_hash, None)
         self._replicas.append(_get_replica(state))
-        if len(self._deltas) > self._max_delta_count:
+        while len(self._deltas) > MIN_DELTA_COUNT and (
+            sum(len(item.delta) for item in self._deltas.values()) > self._codec.full_size
+        ):
             del self._deltas[next(iter(self._deltas))]
         if self._download is not None and not self._can_reach_newest(self._download.replica_hash):
             self._download = None
