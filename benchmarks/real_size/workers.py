@@ -150,8 +150,11 @@ async def run_worker(joiner: Joiner, replies: Replies, downloads_weights: bool) 
 
 async def run_workers(run_directory: RunDirectory, stage_index: int, process_index: int) -> None:
     config, authority = run_directory.read_config(), run_directory.load_authority()
-    host = create_host(run_directory.path, authority.certificate)
-    replies = Replies(StageCodecs(create_layout(config.model, stage_index), config.compression))
+    codecs = StageCodecs(create_layout(config.model, stage_index), config.compression)
+    # Ten workers would otherwise delay each other on one event loop.
+    frame_size = config.model.sequence_length * config.model.hidden_size
+    host = create_host(run_directory.path, authority.certificate, frame_size=frame_size)
+    replies = Replies(codecs)
 
     def create_joiner(stage_index: int, name: str) -> Joiner:
         invitation = create_invitation(authority, config.cluster, stage_index, name)

@@ -7,9 +7,10 @@ from collections.abc import Collection
 
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.trusted import OpenForwarding
+from stagewise.storage.blob_download import CHUNK_CHANNELS
 from stagewise.transport.peers import Peers
 
-FORWARDED_CHANNELS = ("hand_offs", "blobs", "blob-chunks")
+FORWARDED_CHANNELS = ("hand_offs", "blobs", *CHUNK_CHANNELS)
 RETRY_SECONDS = 0.2
 
 

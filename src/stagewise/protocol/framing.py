@@ -7,6 +7,7 @@ reply or notification is one MessagePack-encoded `Message`, of any type that thi
 import enum
 import functools
 import importlib
+import ctypes
 import mmap
 import operator
 import pkgutil
@@ -25,8 +26,12 @@ HEADER = struct.Struct("<IBI")
 MAX_FRAME_BYTES = 2**31
 MAX_CALL_ID = 2**32 - 1
 MAX_PREALLOCATED_BYTES = 9 * 2**20
-"""Covers a float32 hand-off of the 7B model. Zeroing a larger buffer would stall the event loop."""
+"""Covers a float32 hand-off of the 7B model. A larger buffer is outside the heap."""
 
+_create_bytearray = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
+    ("PyByteArray_FromStringAndSize", ctypes.pythonapi)
+)
+"""Without a source, the content is uninitialized."""
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -100,7 +105,8 @@ def decode_message(body: bytes | memoryview, is_trusted: bool = True) -> Message
 
 
 def _allocate_frame(size: int) -> bytearray | mmap.mmap:
-    return bytearray(size) if size <= MAX_PREALLOCATED_BYTES else map_memory(size)
+    """Zeroing the frames would take an eighth of a 7B verifier's event loop."""
+    return _create_bytearray(None, size) if size <= MAX_PREALLOCATED_BYTES else map_memory(size)
 
 
 class FrameParser:

@@ -26,6 +26,8 @@ from stagewise.transport.peers import Peers, get_verifier_addresses
 
 CHUNK_WINDOW = 8
 """Chunk requests in flight: 32 MiB fills 10 Gbit/s at a round trip of 27 ms."""
+CHUNK_CHANNELS = tuple(f"blob-chunks-{index}" for index in range(4))
+"""A connection has one thread, and waits for a turn of the busy event loop after each frame."""
 CHUNK_TIMEOUT_SECONDS = PROGRESS_TIMEOUT_SECONDS / 3
 """A receiver replaces a hung source before the receiver itself counts as hung."""
 
@@ -96,7 +98,8 @@ class BlobDownloader:
 
     async def _fetch_chunk(self, name: str, request: ReadBlobChunk) -> BlobChunk:
         """Raises `TimeoutError` if neither this reply nor those before it are arriving."""
-        connection = await self._peers.get_connection(name, "blob-chunks")
+        channel = CHUNK_CHANNELS[request.offset // self._chunk_bytes % len(CHUNK_CHANNELS)]
+        connection = await self._peers.get_connection(name, channel)
         # Later requests can overtake this one, but their replies must not hide a hung read.
         ahead_bytes = (self._pending_counts[name] + 2 * CHUNK_WINDOW) * self._chunk_bytes
         counted_bytes = connection.received_byte_count

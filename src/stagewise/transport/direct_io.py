@@ -25,6 +25,7 @@ class BlockWriter:
         self.file = file
         self.size = 0
         self._block = block
+        self._is_direct = False
 
     def append_bytes(self, content: Buffer) -> None:
         data = memoryview(content)
@@ -34,11 +35,18 @@ class BlockWriter:
             rest[:count], data = data[:count], data[count:]
             self.size += count
             if count == len(rest):
-                with _bypass_page_cache(self.file):
-                    self.file.write(self._block)
+                self._set_direct_mode(True)
+                self.file.write(self._block)
 
     def flush_rest(self) -> None:
+        self._set_direct_mode(False)
         self.file.write(self._block[: self.size % BLOCK_BYTES])
+
+    def _set_direct_mode(self, is_direct: bool) -> None:
+        """After each system call, the thread waits for the interpreter lock."""
+        if is_direct != self._is_direct:
+            _set_direct_mode(self.file, is_direct)
+            self._is_direct = is_direct
 
 
 @contextlib.contextmanager
@@ -58,11 +66,12 @@ def write_content(file: BinaryIO, content: Buffer) -> None:
 
 
 def read_range(file: BinaryIO, offset: int, size: int) -> bytes:
-    """Return up to `size` bytes."""
+    """Return up to `size` bytes. `file` must not be read again."""
     if size != BLOCK_BYTES or offset % BLOCK_BYTES or sys.platform != "linux":
         file.seek(offset)
         return file.read(size)
-    with _borrow_block() as block, _bypass_page_cache(file):
+    _set_direct_mode(file, True)
+    with _borrow_block() as block:
         return block[: os.preadv(file.fileno(), [block], offset)].tobytes()
 
 
@@ -78,13 +87,9 @@ def _borrow_block() -> Iterator[memoryview]:
         _spare_blocks.append(block)
 
 
-@contextlib.contextmanager
-def _bypass_page_cache(file: BinaryIO) -> Iterator[None]:
-    with contextlib.ExitStack() as stack:
-        if sys.platform == "linux":
-            import fcntl
+def _set_direct_mode(file: BinaryIO, is_direct: bool) -> None:
+    if sys.platform == "linux":
+        import fcntl
 
-            with contextlib.suppress(OSError):  # The file system lacks direct I/O.
-                fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
-                stack.callback(fcntl.fcntl, file, fcntl.F_SETFL, 0)
-        yield
+        with contextlib.suppress(OSError):  # The file system lacks direct I/O.
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT if is_direct else 0)
