@@ -21,6 +21,7 @@ from stagewise.verifier import tasks
 from stagewise.verifier.attempt import inspection, known_answers
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.hosting import HostedStage
+from stagewise.verifier.scheduling.pool import WorkerPool
 
 LOAD_MARKER_NAME = "loaded"
 
@@ -50,6 +51,7 @@ def install_verifier(directory: Path) -> None:
     replace_result(UploadChecksum, "evaluate_upload", None)
     replace_result(inspection, "measure_upload", (1.0, None))
     replace_result(known_answers, "are_known_losses_right", True)
+    WorkerPool.can_replace = lambda *_, **__: False  # A late worker would lighten the load.
     tasks.MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = math.inf  # As for workers on home links.
     replace_result(StageStorage, "_compute_snapshot_offset", 0)  # As on a machine of its own.
     store_snapshot = HostedStage._store_snapshot

@@ -14,12 +14,27 @@ def test_only_the_oldest_attempt_exceeds_the_upload_budget():
         budget, attempts = UploadBudget(), [AttemptId(1, number, number) for number in range(3)]
         for attempt in attempts:
             budget.add_attempt(attempt)
-        await budget.reserve_bytes(attempts[2], UPLOAD_BUDGET_BYTES)
-        requests = [asyncio.create_task(budget.reserve_bytes(item, 1)) for item in attempts]
+        await budget.reserve_bytes(attempts[2], UPLOAD_BUDGET_BYTES, 0)
+        requests = [asyncio.create_task(budget.reserve_bytes(item, 1, 0)) for item in attempts]
         for index, attempt in enumerate(attempts):
             await requests[index]
             assert not any(request.done() for request in requests[index + 1 :])
             budget.release_attempt(attempt)
+
+    asyncio.run(run_test())
+
+
+def test_later_attempt_leaves_room_for_the_uploads_of_an_older_one():
+    async def run_test():
+        budget, older, later = UploadBudget(), AttemptId(1, 0, 0), AttemptId(1, 1, 1)
+        budget.add_attempt(older)
+        budget.add_attempt(later)
+        calls = (budget.reserve_bytes(later, UPLOAD_BUDGET_BYTES // 4, 3) for _ in range(3))
+        requests = list(map(asyncio.create_task, calls))
+        await asyncio.sleep(0)
+        assert [request.done() for request in requests] == [True, False, False]
+        budget.release_attempt(older)
+        await asyncio.gather(*requests)
 
     asyncio.run(run_test())
 

@@ -4,10 +4,10 @@ The header holds the body size, the frame kind and a call ID, little-endian. The
 reply or notification is one MessagePack-encoded `Message`, of any type that this package defines.
 """
 
+import ctypes
 import enum
 import functools
 import importlib
-import ctypes
 import mmap
 import operator
 import pkgutil

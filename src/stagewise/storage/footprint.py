@@ -29,7 +29,7 @@ MIN_LARGE_REPLICA_BYTES = 256 << 20
 """From this size, a stage keeps only its newest replica in memory. The steps of a smaller stage are
 so short that a `Plan` can overtake one of an older version."""
 MIN_DELTA_COUNT = 8
-UPLOAD_BUDGET_BYTES = 2_500_000_000
+UPLOAD_BUDGET_BYTES = 4_500_000_000
 """Beyond this total, only the oldest open attempt of a stage requests uploads."""
 BACKGROUND_BYTES_PER_SECOND = 200e6
 """What a verifier sends beside its steps. A sixth of 10 Gbit/s slows them by at most a fifth."""
@@ -147,7 +147,8 @@ def _estimate_memory(config: RunConfig, stage_index: int, worker_count: int) -> 
     uploads = worker_count * sizes.upload
     delta_count = min(max(MIN_DELTA_COUNT, sizes.tensor // sizes.delta), training.step_count)
     return (
-        2 * sizes.snapshot  # The committed state, and the prepared one.
+        sizes.snapshot
+        + 3 * sizes.tensor  # The prepared weights and replica, and the sum of the next step.
         + 2 * sizes.update
         + (sizes.tensor / 2 if config.optimizer.name == "muon" else 0)
         + depth * attempt

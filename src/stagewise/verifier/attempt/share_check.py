@@ -80,7 +80,7 @@ class ShareCheck:
     async def _fetch_payload(self, transfer: UploadTransfer) -> bool:
         tasks, pool = self._tasks, self._tasks.pool
         size = pool.upload_sizes[self.upload.upload_format.codec]
-        await pool.upload_budget.reserve_bytes(tasks.attempt, size)
+        await pool.upload_budget.reserve_bytes(tasks.attempt, size, len(pool.selection.links))
         return await transfer.fetch_payload()
 
     def _add_sender(self, transfer: UploadTransfer, link: WorkerLink) -> None:

@@ -16,10 +16,15 @@ class UploadBudget:
     def add_attempt(self, attempt: AttemptId) -> None:
         self._reserved_bytes[attempt] = 0
 
-    async def reserve_bytes(self, attempt: AttemptId, size: int) -> None:
+    async def reserve_bytes(self, attempt: AttemptId, size: int, upload_count: int) -> None:
+        """Leave room for `upload_count` such uploads of each older attempt."""
         reserved = self._reserved_bytes
         while attempt in reserved:
-            if attempt == min(reserved) or sum(reserved.values()) + size <= UPLOAD_BUDGET_BYTES:
+            total = sum(
+                max(value, upload_count * size) if key < attempt else value
+                for key, value in reserved.items()
+            )
+            if attempt == min(reserved) or total + size <= UPLOAD_BUDGET_BYTES:
                 reserved[attempt] += size
                 return
             await self._released.wait()
