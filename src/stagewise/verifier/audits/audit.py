@@ -105,10 +105,19 @@ class _Audit:
                 (vote := auditors.create_vote(claim, count, excluded_ids)).is_disputed
             ):
                 return claim, {claim: vote}
-        return None, {item: auditors.create_vote(item, count, excluded_ids) for item in self._open}
+        # Without a dispute, claims that differ only in their digests have equivalent votes.
+        votes, shared_votes = dict[Claim, Vote](), dict[object, Vote]()
+        for claim in self._open:
+            key = claim if claim.flag else (claim.worker_id, *claim.reviews)
+            if key not in shared_votes:
+                shared_votes[key] = auditors.create_vote(claim, count, excluded_ids)
+            votes[claim] = shared_votes[key]
+        return None, votes
 
     def _draw_auditors(self, votes: dict[Claim, Vote]) -> None:
-        missing_counts = {claim: vote.count_missing_digests() for claim, vote in votes.items()}
+        distinct_votes = {id(vote): vote for vote in votes.values()}
+        counts = {key: vote.count_missing_digests() for key, vote in distinct_votes.items()}
+        missing_counts = {claim: counts[id(vote)] for claim, vote in votes.items()}
 
         def count_unrequested(claim: Claim) -> int:
             return max(0, missing_counts[claim] - self._count_pending(claim))
