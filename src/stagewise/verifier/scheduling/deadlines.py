@@ -106,10 +106,11 @@ class Deadlines:
             pool.deactivate_link(link)
 
     def _check_deadline(self, link: WorkerLink) -> None:
-        deadline, waited_seconds = self.compute_deadline(link), link.waited_seconds
-        allowed_seconds = link.timing.compute_allowed_seconds(
-            link.pending[0].cost, link.pending[0].uplink
-        )
+        request, waited_seconds = link.pending[0], link.waited_seconds
+        allowed_seconds = link.timing.compute_allowed_seconds(request.cost, request.uplink)
+        if waited_seconds <= allowed_seconds:  # Both limits below are longer.
+            return
+        deadline = self.compute_deadline(link)
         unresponsive_seconds = max(UNRESPONSIVE_RATIO * allowed_seconds, MIN_UNRESPONSIVE_SECONDS)
         limit = max(unresponsive_seconds, deadline + self._timeout_seconds)
         if not (link.is_measured and link.replica_hashes):
