@@ -23,7 +23,8 @@ LAST_RESORT_DURATION_RATIO = 32
 """Replaces it for a vote that the other workers leave undecided."""
 # In each step, a worker downloads a delta, and about this many operands to audit.
 AUDIT_OPERAND_COUNT = 16
-# A worker whose share takes at most this multiple of the slowest selected one's is selected too.
+# A worker whose share takes at most this multiple of the slowest selected one's is selected too,
+# unless steps overlap: the uplinks are then full, and each further upload lengthens the step.
 SELECTION_SLACK = 1.05
 # With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
 ROTATION_FRACTION = 0.2
@@ -144,7 +145,8 @@ class Selector:
         seconds = {link: self._predict_share_seconds(link) for link in links}
         links = sorted(links, key=seconds.__getitem__)
         slowest_seconds = seconds[links[: max(1, min_count)][-1]]
-        limit = max(SELECTION_SLACK * slowest_seconds, self.compute_free_seconds())
+        slack = 1 if alternates else SELECTION_SLACK
+        limit = max(slack * slowest_seconds, self.compute_free_seconds())
         count = sum(item <= limit for item in seconds.values())
         margin = round(ROTATION_FRACTION * count) * alternates
         # Alternation halves the load.
