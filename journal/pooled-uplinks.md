@@ -1,0 +1,72 @@
+# Upload sizes from a stage's pooled uplinks
+
+The loss needed uploads of about two bits, in place of 1.25. With the earlier rule, that lengthened a `home` step from about 10 to 12 s.
+All times are in seconds of the 7B run. `v` is the variance of the codecs' noise in a stage's sum, relative to the signal.
+
+## Problem
+
+A codec followed its claimant's uplink alone, although [auditors send parts](shared-uploads.md) of the upload. The noise falls about fourfold with each bit,
+so the slow fifth of the microbatches caused half of `v`, and the fast uplinks' bits beyond 2.5 bought almost nothing.
+
+## Roofline
+
+A mean stage has 27 workers with about 2.0 Gbit/s of uplinks together. At 2.25 bits, 15 uploads and the results are 18 Gbit, which takes **9 s with every uplink full**.
+The slowest of 16 stages has about two thirds of that capacity, and a very fast uplink can send only the uploads that its worker has computed.
+So bytes limit the step now, and not latency. The floor on participation fixes the number of uploads.
+
+## Design
+
+- A stage's budget follows the mean of its contributors' uplinks, each limited to three times the typical one. The run's mean upload has `BUDGET_BITS`, on any mix of links.
+- Four fifths of an upload's size come from that budget, in proportion to the root of its share. One fifth follows its own uplink.
+  The pooled part shrinks with `audit_fraction`, and a worker with a strike gets none, because nobody sends parts for it.
+- The nearest codec is chosen, and not the largest that fits.
+- An auditor sends the parts of an older attempt before its own upload. That gained nothing at 1.25 bits.
+
+## Each change
+
+The throwaway queue model of the earlier entries, as means of four or five link seeds, with a noise of about 0.15 s.
+The last column corrects each step to `v` = 0.09, by 3 s for each factor e, which is the slope of the earlier rule. Compare within a group only.
+
+| Variant | `v` | Step | Corrected | Decision |
+|---|--:|--:|--:|---|
+| Earlier rule, `int2` | 0.131 | 10.96 | 12.1 | |
+| With `int2.5` | 0.083 | 12.27 | 12.0 | |
+| With a floor of `int1.5`; of `int2` | 0.099; 0.068 | 12.19; 14.17 | 12.5; 13.3 | Rejected |
+| The same bits for everyone | 0.108 | 12.75 | 13.3 | Rejected: the slowest stage sets the pace |
+| **Pooled by 70%, with older parts first** | 0.102 | 10.75 | 11.1 | |
+| Pooled by 0; 50; 85% | 0.157; 0.113; 0.097 | 10.26; 10.58; 10.83 | 11.9; 11.3; 11.1 | 80% |
+| Without older parts first | 0.102 | 11.20 | 11.6 | Kept them |
+| Without the share's root | 0.099 | 10.84 | 11.1 | Kept it, for the one microbatch of a very slow worker |
+| Deltas of one bit | 0.102 | 11.78 | 12.2 | The price of those |
+| **The final rule, an optimizer of 4 s, and `SELECTION_SLACK`** | 0.096 | 11.02 | 11.2 | |
+| Uploads paced at 91% | 0.097 | 11.49 | 11.7 | Rejected |
+| At most 4; 3 pending requests | 0.097 | 11.16; 11.28 | 11.4; 11.5 | Rejected |
+| Half slices of uploads | 0.097 | 11.06 | 11.3 | Rejected |
+| With them, every worker uploads when its own share ends | 0.097 | 11.01 | 11.2 | Rejected |
+| With both, and no slack in the selection | 0.097 | 10.64 | 10.9 | Kept the last |
+| Early uploads and no slack | 0.096 | 10.73 | 10.9 | |
+| With them, half slices of uploads and deltas, and 8 pending requests | 0.097 | 10.52 | 10.7 | See below |
+| With them, replies out of order | 0.097 | 10.47 | 10.7 | Not built: 2% |
+| An optimizer of 1.6 s, which bounds the gain of overlapping it with the audits | 0.096 | 10.90 | 11.1 | Not built: 1% |
+
+On an earlier variant of the rule, a fifth repetition by a fast uplink, only to send parts, gained 0.15 s. More bits at the last stages gained nothing.
+A draw that counts the auditors' uplinks ended the uploads 9 s earlier, and the audits 17 s later.
+
+VIRTUAL
+
+## Wrong guesses
+
+- **Latency seemed to be the lever.** Replies out of order shorten the flow from 26 to 20 s, but the uploads then end almost as late.
+- **The queue model was 1 s too optimistic** for the new rule, as it had been before with saturated uplinks. It ranks options, and predicts no step.
+- **A delaying auditor took 23% of the goodput** once more parts were shared. The choice of a part's sender counted its slowness once, but it held several parts.
+  It now counts it for each pending request, and the test loses nothing.
+
+## A difference from the real size
+
+`MAX_AUTO_UPLOAD_BYTES` limits a 7B upload to `int2.5`, and an end stage's to `int1.5`. On `home` it has no effect.
+In the queue model, that limit raises `v` from 0.091 to 0.098 at an equal step time.
+
+## A link sample cost a worker an attempt
+
+Replies are in order, so a long sample on a slow uplink also delayed the replies to the deltas behind it. The verifier took those for a backlog on the downlink,
+and sent no further delta. It now counts only the deltas ahead of a sample, and those that it has not sent. `tests/testing/test_attendance.py` found it.
