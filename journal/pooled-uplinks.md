@@ -52,8 +52,6 @@ The last column corrects each step to `v` = 0.09, by 3 s for each factor e, whic
 On an earlier variant of the rule, a fifth repetition by a fast uplink, only to send parts, gained 0.15 s. More bits at the last stages gained nothing.
 A draw that counts the auditors' uplinks ended the uploads 9 s earlier, and the audits 17 s later.
 
-VIRTUAL
-
 ## Wrong guesses
 
 - **Latency seemed to be the lever.** Replies out of order shorten the flow from 26 to 20 s, but the uploads then end almost as late.

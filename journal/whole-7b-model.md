@@ -51,7 +51,7 @@ The ledger's last loss is of other samples and of an older replica, and we did n
 
 ## What went wrong
 
-- **The failover waited for four refusals**, which ended 14, 40, 57 and 63 s after the kill. The status then named the dead verifier until the next commit.
+- **The failover waited for four refusals**, which ended 14, 40, 57 and 63 s after the kill. The status then named only the dead verifier until the next commit; it now adds that a failover has followed.
 - **Honest CPU workers are late**, mostly for audits, after 3 to 5 s. The grace is at most 2 s, which is about one of their passes.
   In a stage of three, backoff then leaves one contributor. Twice a stage thus had "no verified live worker", which cost the other four refusals.
   Before the second time, one of its workers had reconnected, because its verifier "does not answer". Eleven workers logged that at some time, and we did not find the cause.

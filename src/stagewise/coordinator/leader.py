@@ -61,6 +61,7 @@ FREE_REFUSAL_COUNT = 20
 MAX_REFUSAL_DELAY_SECONDS = 2.0
 # Of the even spacing of attempts. Below 1, so that the spacing itself never sets the pace.
 MIN_SPACING_FRACTION = 0.8
+FAILOVER_SUFFIX = "; a failover has followed, and its first step has not committed yet"
 # An attempt that is overdue by this much is a stall, even if no rule knows the cause.
 UNEXPLAINED_STALL_SECONDS = 10.0
 MAX_FIRST_STEP_SECONDS = 120.0
@@ -304,9 +305,13 @@ class Leader:
 
     async def _assign_stages(self, placements: tuple[Placement, ...]) -> None:
         logger.info("assigning stages to %s", [placement.owner for placement in placements])
-        if self._find_failover_placements():
-            self._window.end_recovery()
+        is_failover = self._find_failover_placements() is not None
         await self._ledger.append(Assignment(placements))
+        if is_failover:
+            self._window.end_recovery()
+        if is_failover and (refusal := self._refusal) is not None:
+            cause = refusal.cause.removesuffix(FAILOVER_SUFFIX) + FAILOVER_SUFFIX
+            self._refusal = Stall(refusal.stage_index, cause)
         self._required_ledger_length = self._ledger.state.length
 
     def _can_proceed(self) -> bool:
