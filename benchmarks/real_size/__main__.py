@@ -148,13 +148,14 @@ def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
     median_seconds = statistics.median(
         step["seconds"] for step in steps if not step["has_transfer"]
     )
-    transfer_seconds = max((step["seconds"] for step in steps if step["has_transfer"]), default=0)
+    transfer_times = [step["seconds"] for step in steps if step["has_transfer"]] or [0]
     estimate = estimate_requirements(run_directory.read_config(), 30)["verifier"]
     return {
         "step_seconds": [step["seconds"] for step in steps],
         "transfer_steps": [index for index, step in enumerate(steps) if step["has_transfer"]],
         "median_seconds": round(median_seconds, 2),
-        "transfer_ratio": round(transfer_seconds / median_seconds, 2),
+        "median_transfer_ratio": round(statistics.median(transfer_times) / median_seconds, 2),
+        "max_transfer_ratio": round(max(transfer_times) / median_seconds, 2),
         **{
             key: round(statistics.mean(step[key] for step in steps), 2)
             for key in (*COUNTER_NAMES, "contributor_count")

@@ -10,7 +10,13 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from stagewise.codecs.rotation import PASS_COUNT, RADIX, SIGN_TILE_COUNT, TILE_BLOCK_COUNT
+from stagewise.codecs.rotation import (
+    MAX_BLOCK_SIZE,
+    PASS_COUNT,
+    RADIX,
+    SIGN_TILE_COUNT,
+    TILE_BLOCK_COUNT,
+)
 from stagewise.exact.cpu.matrices import (
     ELEMENT_BYTES,
     MATRIX,
@@ -165,6 +171,16 @@ def rotate_tile(tile: Matrix, spare: Matrix, rotation: RotationArrays, next_addr
 @compile_helper
 def unrotate_tile(tile: Matrix, spare: Matrix, rotation: RotationArrays) -> Matrix:
     """Return the product of the rotation's transpose and `tile`, in either argument."""
+    if tile.row_count != MAX_BLOCK_SIZE:
+        return _apply_transposed_passes(tile, spare, rotation)
+    # With a constant shape, a butterfly computes no addresses, which nearly halves its time.
+    tile = Matrix(tile.address, VECTOR_BYTES, MAX_BLOCK_SIZE, TILE_BLOCK_COUNT)
+    spare = Matrix(spare.address, VECTOR_BYTES, MAX_BLOCK_SIZE, TILE_BLOCK_COUNT)
+    return _apply_transposed_passes(tile, spare, rotation)
+
+
+@inline_helper
+def _apply_transposed_passes(tile: Matrix, spare: Matrix, rotation: RotationArrays) -> Matrix:
     for pass_index in range(PASS_COUNT - 1, -1, -1):
         if pass_index == 0:
             _rotate_pairs(spare, tile, rotation[2], True)

@@ -83,7 +83,7 @@ def decode_levels(
 ) -> None:
     """Write the `levels` of the codes in `packed`."""
     address, point_count = int(np.intp(packed_points.ctypes.data)), 2 << bit_count
-    # Constants remove the inner loops for the usual codecs, from `int1` to `int2`.
+    # Constants remove the inner loops for the usual codecs, from `int1` to `int3`.
     if group_size == 1 and bit_count == 1:
         _decode_groups(address, 4, 1, 1, packed, levels)
     elif group_size == 4 and bit_count == 5:
@@ -92,6 +92,10 @@ def decode_levels(
         _decode_groups(address, 16, 2, 3, packed, levels)
     elif group_size == 1 and bit_count == 2:
         _decode_groups(address, 8, 1, 2, packed, levels)
+    elif group_size == 2 and bit_count == 5:
+        _decode_groups(address, 64, 2, 5, packed, levels)
+    elif group_size == 1 and bit_count == 3:
+        _decode_groups(address, 16, 1, 3, packed, levels)
     else:
         _decode_groups(address, point_count, group_size, bit_count, packed, levels)
 

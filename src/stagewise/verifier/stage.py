@@ -111,7 +111,6 @@ class Stage:
             raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
         start_time = asyncio.get_running_loop().time()
         attempt.release_uploads()
-        self._prepared = None  # Its attempt was refused.
         attempt.reduction.gradient_sum = None  # `apply_gradient` overwrites it.
         arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
         update = await run_blocking(apply_gradient, *arguments, request.gradient_divisor)
@@ -221,6 +220,7 @@ class Stage:
 
     def _close_attempt(self, attempt_id: AttemptId) -> None:
         self._attempts.pop(attempt_id).close()
+        self._prepared = None  # It is of the oldest attempt, which was committed or refused.
         self.workers.relays.end_attempt(attempt_id)
 
     def _compute_start_count(self, ledger: LedgerState) -> int:
