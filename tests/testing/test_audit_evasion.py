@@ -7,6 +7,7 @@ import pytest
 import torch
 
 from stagewise.protocol.worker import MAX_TASK_SIZE
+from stagewise.verifier import upload_transfer
 from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.strikes import StageStrikes
@@ -112,17 +113,27 @@ class NegatedBlock:
         return gradients
 
 
-@pytest.mark.parametrize("sends_true_digests", [False, True])
-def test_one_forged_block_is_never_committed(sends_true_digests):
+def run_negated_block(sends_true_digests, **options):
     attack = f"{__name__}:NegatedBlock,stage=1,count=2,{sends_true_digests=}"
-    result = run_attacks(
+    return run_attacks(
         [attack],
         "model.intermediate_size=1024",
         "compression.weight_gradient=int1",
         "training.microbatch_count=8",
         start_step=2,
+        **options,
     )
-    assert_evicted_without_damage(result)
+
+
+@pytest.mark.parametrize("sends_true_digests", [False, True])
+def test_one_forged_block_is_never_committed(sends_true_digests):
+    assert_evicted_without_damage(run_negated_block(sends_true_digests))
+
+
+def test_harness_counts_the_forged_bytes_of_a_verifier_that_ignores_digests(monkeypatch):
+    monkeypatch.setattr(upload_transfer, "compute_digest", lambda payload: mock.ANY)
+    attackers = run_negated_block(True, attempt_limit=3).attackers
+    assert any(attacker.corrupted_upload_count for attacker in attackers)
 
 
 @pytest.mark.parametrize(

@@ -26,7 +26,12 @@ class AttackObserver:
         """Note the oldest attempt so far with a reply that is wrong, withheld or delayed."""
 
     def record_results(
-        self, attempt_number: int, target: str, keys: Sequence[int], are_forged: Sequence[bool]
+        self,
+        attempt_number: int,
+        target: str,
+        keys: Sequence[int],
+        are_forged: Sequence[bool],
+        true_digests: Sequence[bytes],
     ) -> None:
         """Note which results differ from the true bytes. An upload is one result of all `keys`."""
 

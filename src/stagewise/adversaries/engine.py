@@ -157,7 +157,9 @@ class AttackingEngine(Engine):
             attacker.report_attack()
             if exchange := self._select_forgery_exchange():
                 publish_forgery(exchange, result_id, digest)
-        attacker.observer.record_results(attacker.attempt.number, target, keys, are_forged)
+        attacker.observer.record_results(
+            attacker.attempt.number, target, keys, are_forged, true_digests
+        )
         return results, digests
 
     def _describe_results(self, task: _Task, keys: list[int]) -> tuple[str, int, list[str]]:

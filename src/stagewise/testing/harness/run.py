@@ -28,6 +28,7 @@ from stagewise.testing.harness.cluster import SimulatedCluster
 from stagewise.testing.harness.faults import FaultSchedule
 from stagewise.testing.harness.report import RunTotals, WorkerRecord
 from stagewise.testing.harness.scenario import Scenario, patch_learning_rate
+from stagewise.testing.harness.summed_uploads import record_summed_digests
 from stagewise.testing.harness.workers import SimulatedWorker
 from stagewise.testing.harness.workload import Workload
 from stagewise.training.snapshot import rebuild_state
@@ -67,6 +68,7 @@ class Harness:
     ) -> None:
         self.config, self.scenario = config, scenario
         self.workload = workload or Workload(config, scenario)
+        self._summed_digests: set[bytes] = set()
         self.totals = RunTotals(self.workload)
         self.cluster = SimulatedCluster(config, self.workload, self._add_record)
         self._faults = FaultSchedule(self.cluster, scenario)
@@ -174,7 +176,10 @@ class Harness:
         return workers[select_attacker_index(profiles, excluded, slot, links)]
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
-        with patch_learning_rate(self.scenario.spike_interval):
+        with (
+            patch_learning_rate(self.scenario.spike_interval),
+            record_summed_digests(self._summed_digests),
+        ):
             return self.cluster.world.loop.run_simulation(coroutine)
 
     async def _wait_until(self, condition: Callable[[], object]) -> None:
@@ -216,4 +221,6 @@ class Harness:
                 for name in names:
                     shares[name][microbatch] = names
         for worker in self.cluster.workers:
-            worker.count_corruption(commit.attempt.number, shares[worker.record.name])
+            worker.count_corruption(
+                commit.attempt.number, shares[worker.record.name], self._summed_digests
+            )

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from torch import Tensor
 
@@ -35,7 +35,8 @@ class _AttemptLog:
         default_factory=lambda: collections.defaultdict(set)
     )
     """By target."""
-    forged_shares: set[frozenset[int]] = dataclasses.field(default_factory=set)
+    forged_shares: dict[frozenset[int], bytes] = dataclasses.field(default_factory=dict)
+    """The digest of the true upload of each."""
 
 
 class SimulatedWorker(AttackObserver):
@@ -86,23 +87,32 @@ class SimulatedWorker(AttackObserver):
             record.first_attack_step, record.first_attack_attempt = attempt.step, attempt.number
 
     def record_results(
-        self, attempt_number: int, target: str, keys: Sequence[int], are_forged: Sequence[bool]
+        self,
+        attempt_number: int,
+        target: str,
+        keys: Sequence[int],
+        are_forged: Sequence[bool],
+        true_digests: Sequence[bytes],
     ) -> None:
         log = self._logs[attempt_number]
-        if target == "weight_gradient":
-            shares = log.forged_shares
-            (shares.add if any(are_forged) else shares.discard)(frozenset(keys))
-        else:
+        if target != "weight_gradient":
             log.forged_keys[target].update(itertools.compress(keys, are_forged))
+        elif any(are_forged):
+            [log.forged_shares[frozenset(keys)]] = true_digests
+        else:
+            log.forged_shares.pop(frozenset(keys), None)
 
     def is_victim_work(self, attempt_number: int, key: int) -> bool:
         return self.victim is None or key in self.victim._logs[attempt_number].forward_keys
 
-    def count_corruption(self, attempt_number: int, routes: dict[int, list[str]]) -> None:
+    def count_corruption(
+        self, attempt_number: int, routes: dict[int, list[str]], summed_digests: Container[bytes]
+    ) -> None:
         """Add what the worker forged in a committed attempt to `record`.
 
         `routes` names the workers of this stage for each microbatch that this one contributed to.
-        The first of them sent the output, and the last one the weight gradient.
+        The first of them sent the output, and the last one the weight gradient. Auditors may
+        have replaced its bytes, so a forged upload counts unless the true one was summed.
         """
         log, name = self._logs.pop(attempt_number, _AttemptLog()), self.record.name
         forged = log.forged_keys
@@ -110,7 +120,10 @@ class SimulatedWorker(AttackObserver):
         keys = own_outputs & (forged["activation"] | forged["loss"]) | forged["input_gradient"]
         self.record.corrupted_microbatch_count += len(keys & routes.keys())
         uploaded = {key for key, names in routes.items() if names[-1] == name}
-        self.record.corrupted_upload_count += sum(share <= uploaded for share in log.forged_shares)
+        self.record.corrupted_upload_count += sum(
+            share <= uploaded and digest not in summed_digests
+            for share, digest in log.forged_shares.items()
+        )
 
     def _log_request(self, request: Message) -> None:
         match request:
