@@ -18,6 +18,8 @@ from stagewise.protocol.worker import (
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.scheduling.link import MAX_PENDING_BULK_COUNT, Queue, WorkerLink
 from stagewise.verifier.scheduling.timing import (
+    MAX_PART_COUNT,
+    LinkTiming,
     RequestCost,
     RequestKind,
     TypicalOverheads,
@@ -147,6 +149,12 @@ def test_slowness_ignores_transfers_and_single_pauses():
     for seconds in (0.02, 0.02, 3.0, 0.02):
         run_in_virtual_time(answer_after(link, cost, 0.01 + 0.5 + seconds))
     assert link.timing.speed.slowness[cost.kind] == pytest.approx(0.02, rel=0.02)
+
+
+def test_low_rate_gives_a_large_transfer_a_bounded_number_of_parts():
+    timing, size = LinkTiming(mock.Mock(), TypicalOverheads(1.0, 1.0)), 143_000_001
+    assert len(range(0, size, timing.compute_part_size(100.0, size))) == MAX_PART_COUNT
+    assert timing.compute_part_size(125e6, size) == timing.compute_slice_size(125e6)
 
 
 def test_request_of_a_probe_adds_no_delay():

@@ -100,7 +100,7 @@ class UploadTransfer:
     def request_spare_part(self, link: WorkerLink) -> bool:
         """Request one part from the auditor, or return False if it would not arrive sooner."""
         timing = link.timing
-        size = timing.compute_slice_size(timing.uplink)
+        size = timing.compute_part_size(timing.uplink, self._size)
         seconds = timing.latency_seconds + size / timing.deadline_speed.uplink
         # Its deadlines allow its slowness for each request.
         seconds += (1 + len(link.pending)) * timing.speed.sum_slowness([RequestKind.TRANSFER])
@@ -141,7 +141,7 @@ class UploadTransfer:
 
     def _request_from_source(self, part: range) -> None:
         timing = self._source.timing
-        stride = timing.compute_slice_size(timing.uplink)
+        stride = timing.compute_part_size(timing.uplink, self._size)
         for offset in range(0, len(part), stride):
             self._request_part(self._source, part[offset : offset + stride])
 

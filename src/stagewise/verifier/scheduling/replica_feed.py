@@ -168,7 +168,7 @@ class ReplicaFeed:
         # On a relay's link, a part also measures the downlink better than the whole.
         size, timing, route = len(delta.delta), link.timing, self.create_route(delta)
         if route or self._get_attempt_number() < link.last_admitted_attempt + self._retained_count:
-            size = timing.compute_slice_size(timing.downlink)
+            size = timing.compute_part_size(timing.downlink, size)
         *offsets, last_offset = range(0, len(delta.delta), size)
         cost = RequestCost(RequestKind.TRANSFER, size)
         for offset in offsets:

@@ -25,6 +25,8 @@ MIN_BYTES_PER_SECOND = 100.0
 MIN_LATENCY_SECONDS = 0.005
 # Shorter bulk requests gain nothing in the queue model, and cost the verifier processor time.
 MIN_SLICE_SECONDS = 0.04
+MAX_PART_COUNT = 256
+"""Of one transfer. A busy verifier measures low rates, and more parts would make it busier."""
 DEADLINE_RATIO = 1.5
 """A request may take this multiple of its predicted duration."""
 PEAK_DECAY = 0.8
@@ -195,6 +197,10 @@ class LinkTiming:
     def compute_slice_size(self, rate: float) -> int:
         """Return the bytes of a bulk request that takes one round trip at `rate` bytes a second."""
         return max(MIN_TIMED_FRAME_BYTES, int(rate * max(MIN_SLICE_SECONDS, self.latency_seconds)))
+
+    def compute_part_size(self, rate: float, total_size: int) -> int:
+        """Like `compute_slice_size`, for a transfer of `total_size` bytes."""
+        return max(self.compute_slice_size(rate), -(-total_size // MAX_PART_COUNT))
 
     def predict_load(self, cost: RequestCost, max_uplink: float = math.inf) -> Load:
         kind, count, typical = cost.kind, cost.microbatch_count, self._typical
