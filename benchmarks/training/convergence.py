@@ -34,10 +34,10 @@ from stagewise.verifier.attempt.gradient_sum import (
 )
 
 HOME_UPLOADS = [
-    *("int2.5:30", "int2:36", "int1.5:40", "int1.25:44"),
-    *("int1.25:30", "int1:40", "int0.75:24", "int0.5:12"),
+    *("int2:40", "int2:40", "int2:40", "int2.5:32"),
+    *("int2.5:32", "int1.5:32", "int3:20", "int1:20"),
 ]
-"""About the fractions of the microbatches that `auto` gives each codec on `home`."""
+"""A mix with the `upload_variance` that `benchmarks.goodput.virtual` prints for `home`: 0.11."""
 VALIDATION_INTERVAL_STEPS = 50
 FINAL_SAMPLE_COUNTS = (4096,)
 
