@@ -84,6 +84,33 @@ The guess was that the error in a few sharp directions matters, as it does for u
 the first stage's delta on embedding rows that have hardly changed. The format is the same, so stored logs replay as before.
 Two seeds of the [production code](loss-gap.md#with-the-production-code) showed no gain.
 
+## Whole deltas during the ramp
+
+Nearly all of the half-bit delta's cost arises in the first 200 steps, and the run never recovers it. I found that while I looked for bytes that cost no time:
+a step at depth 1 takes four times as long as later ones, so its links are mostly idle. The proxy at hidden size 64, with `v = 0.138` and depth 4 from step 200.
+Each row is a mean of four seeds, with a standard error of about 0.002.
+
+| In the first 200 steps | With the usual uploads | With nearly exact uploads in those steps |
+|---|--:|--:|
+| Half a bit | 1.3410 | 1.3371 |
+| One bit | 1.3372 | 1.3347 |
+| `int2` | | 1.3303 |
+| An exact replica | 1.3319 | 1.3309 |
+| The same for only the 67 steps at depth 1 | | 1.3330 |
+| Half a bit, and a prediction of at least two steps against the codec's lag | 1.3395 | |
+| Half a bit; an exact replica, both with a warm-up of 70 steps for 20 | 1.3448; 1.3345 | |
+
+**As built: two passes of one bit at depth 1, and one pass until the depth is full.** On six seeds that gave 1.3321 against 1.3393, which is **−0.5%**.
+One bit in all 1,000 steps gains about as much, and lengthens each step by 0.7 to 1 s in the queue model.
+At hidden size 256, one pass in the ramp and finer uploads gave −0.1 and −0.7% on two seeds.
+
+- Two passes use the kernels of one bit, also on a GPU. `int2` would have needed a second packing in each worker's chain of versions.
+- The size of a payload identifies its format, so neither the protocol nor the log has a new field, and stored logs replay as before.
+- The verifier's history of deltas is now limited by its bytes, and not by their number.
+- **Unmeasured:** the time that the larger deltas add to the ramp's steps. By the queue model's price it is at most 3 s of 48 at depth 1, and 1 s of 24 or 16 later.
+  `stagewise plan` omits it, and the larger logs of those steps, by up to a fifth.
+- Finer uploads during the ramp would add about 0.1% to this gain, and were not built. I had guessed that they, and not the delta, mattered early.
+
 ## Decisions
 
 - beta1 stays 0.8 and the learning rate 3e-3. A wider model probably needs a lower rate; that was not
