@@ -26,7 +26,7 @@ from stagewise.verifier.scheduling.timing import (
 logger = logging.getLogger(__name__)
 
 # Of one queue. It bounds the delay of a hand-off if the worker is slower than predicted.
-MAX_PENDING_BULK_COUNT = 6
+MAX_PENDING_BULK_COUNT = 10
 # A reply may exceed the requested size by this much, so that a wrong size still gives a strike and
 # a task error fits.
 MAX_REPLY_SIZE_RATIO, REPLY_OVERHEAD_BYTES = 2, 16 * 1024
