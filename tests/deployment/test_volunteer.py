@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from stagewise.config import ClusterConfig
+from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
     KEY_FILE_NAME,
@@ -63,6 +64,14 @@ def test_second_interrupt_waits_for_no_computation_and_reports_no_unknown_total(
 def test_invitation_file_may_have_the_encoding_of_any_editor_or_shell(tmp_path, encoding):
     (tmp_path / "saved.txt").write_text(f"{format_invitation(INVITATION)}\r\n", encoding)
     assert read_invitation(str(tmp_path / "saved.txt")) == INVITATION
+
+
+def test_error_distinguishes_a_missing_file_from_one_with_other_text(tmp_path):
+    with pytest.raises(DeploymentError, match="neither an existing file"):
+        read_invitation(str(path := tmp_path / "saved.txt"))
+    path.write_text(f"Welcome!\n{format_invitation(INVITATION)}\n")
+    with pytest.raises(DeploymentError, match="one invitation and nothing else"):
+        read_invitation(str(path))
 
 
 def test_each_worker_of_a_machine_finds_a_free_identity_of_the_latest_run(tmp_path):

@@ -152,7 +152,7 @@ def test_errors_of_the_computing_process_keep_their_exit_status(machines, start_
     """It evicts the worker, so it is the last test with `machines`."""
     arguments = machines.invitation, "--hours=0-24"
     assert start_worker(*arguments, "--device=gpu").wait(TIMEOUT_SECONDS) == 2
-    assert "--device: cannot use gpu" in machines.read_output("worker")
+    assert "--device: cannot use gpu: no device has" in machines.read_output("worker")
     process = start_worker(*arguments)
     invoke_command("evict", wait_for_work(machines)["worker_id"], machines.operator, "--reason=xyz")
     assert process.wait(TIMEOUT_SECONDS) == EXIT_EVICTED and "xyz" in machines.read_output("worker")

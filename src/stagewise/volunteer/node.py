@@ -60,6 +60,8 @@ def select_usable_device(requested_name: str) -> str:
     except (AssertionError, ImportError, RuntimeError) as error:
         cause = str(error).partition("\n")[0].partition(". ")[0]
         remedy = explain_unusable_gpu() or "Use auto, cuda, cuda:N, mps or cpu."
+        if "device string" in cause:  # PyTorch lists twenty types that a worker cannot use.
+            cause = "no device has that name"
         if "no kernel image" in cause:
             remedy = f"Install a PyTorch build for this GPU's architecture from {INSTALLATION_URL}"
         raise UnusableDeviceError(f"cannot use {requested_name}: {cause}. {remedy}") from error

@@ -48,17 +48,17 @@ class _KnownAuthority(msgspec.Struct, frozen=True):
 
 def read_invitation(argument: str) -> Invitation:
     """Parse an invitation, or the file that `argument` names."""
+    cause = "INVITATION is neither an existing file nor an invitation"
     try:
         # Unlike `Path.is_file`, this accepts an argument that is too long for a file name.
         if os.path.isfile(argument):
+            cause = f"{argument} must be a text file with one invitation and nothing else"
             with open(argument, "rb") as file:
                 content = file.read(4 * (MAX_INVITATION_LENGTH + 2))
             argument = content.decode(json.detect_encoding(content))  # PowerShell writes UTF-16.
         return parse_invitation(argument)
     except (InvitationError, UnicodeDecodeError) as error:
-        raise DeploymentError(
-            f"INVITATION is neither one invitation nor a text file with one: {error}"
-        ) from error
+        raise DeploymentError(f"{cause}: {error}") from error
 
 
 def get_default_state_directory(base_directory: Path, invitation: Invitation) -> Path:
