@@ -188,6 +188,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [Completing a lost worker's share](lost-workers.md)
 - [One dead name stalled the whole run](name-resolution.md)
 - [Paced requests, the draw, and equal uplink time](paced-requests.md)
+- [Workers that steer their own deadlines](steered-deadlines.md)
 - [Upload sizes from a stage's pooled uplinks](pooled-uplinks.md)
 - [A 7B verifier with hash audits: the benchmark, and where a step goes](real-size-with-hash-audits.md)
 - [Real-size traffic under TCP with packet loss](real-tcp.md)

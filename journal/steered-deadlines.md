@@ -12,7 +12,7 @@ An independent model tester found four places where they did not, by reading the
 | Downloads slowly, and then catches up within one attempt | The planned slowness | The current slowness | 8 s | 3 minutes or more |
 | Withholds a link sample, among three candidates | The planned uplink | Its rank, which excludes nobody of three | 27 s | 4 hours |
 
-The second and third were reproduced with one step in flight. With four, the second failed: the next attempt replaced the planned speed.
+The second and third were reproduced with one step in flight. With four, the second did not stall the run, probably because the next attempt replaced the planned speed.
 
 ## Fixes
 
@@ -23,10 +23,17 @@ The second and third were reproduced with one step in flight. With four, the sec
 
 The tests are `test_declared_downloads.py` and `test_steered_estimates.py`.
 
+## Open: a delay of each part
+
+Each part of an upload has its own deadline, which allows 1.5 times the typical overhead and the worker's slowness in transfers. Neither the selection nor the auditors' spare parts read that slowness.
+The fastest of one stage's ten workers delayed each part by 60 ms, and got no failure. Twelve steps then took 2.03, 2.15, 1.61 and 1.63 s, against 1.25 s before, and 1.32 to 1.49 s in its absence.
+Adding the slowness of all parts to the predicted time of its share gained little: the worker stayed among the fastest. One deadline for the whole upload was not tried.
+
 ## What found nothing
 
 - 1,648 shares with crafted operands: subnormal, sparse, constant or near the gate's limit, and random bytes with unordered outliers. The CPU and reference back ends, the residual code and the audits agreed on every digest.
-- A fuzzer gave attackers random rules for each type of request: delays, errors, changed bytes, disconnections, limits and link changes, with and without relays. It found none of the four, because each needs several steps in order.
+- A fuzzer gave attackers random rules for each type of request: delays, errors, changed bytes, disconnections, limits and link changes, with and without relays. Its 180 runs found nothing, not even the four above, each of which needs several steps in order.
+- 55 harness runs in which attackers at every stage sent such crafted hand-offs, losses or uploads had no honest strike, committed forgery or stall.
 - Auditors on the fastest tenth of the links that withhold their parts of uploads cost as much as their absence: 0.116 against 0.114 s a step with 10 workers, and 0.135 against 0.144 s with 30.
 
 ## Not tested

@@ -2,13 +2,18 @@
 
 import asyncio
 
+import pytest
+
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.framing import FrameKind, encode_control_frame
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
-from stagewise.protocol.worker import MeasureLink, WeightsChunk, WeightsDelta
+from stagewise.protocol.worker import FetchUpload, MeasureLink, WeightsChunk, WeightsDelta
+from stagewise.testing.harness.options import create_settings
+from stagewise.testing.harness.run import Harness
+from stagewise.testing.harness.scenario import Scenario
 from stagewise.transport.link import LinkProfile
 from stagewise.worker.session import Session
-from tests.verifier.test_scheduling import create_harness, measure_commit_intervals
+from tests.verifier.test_scheduling import SMALL_RUN, create_harness, measure_commit_intervals
 
 FAST_LINK, SLOW_LINK = LinkProfile(1e9, 1e9, 0.02), LinkProfile(2000, 1e9, 0.02)
 
@@ -94,3 +99,32 @@ def test_p9_auditor_with_a_long_link_sample_is_not_drawn(monkeypatch):
         harness.run_steps(1)
         intervals = measure_commit_intervals(harness, lambda step_count: step_count == 15)
     assert len(samples) > 1 and max(intervals) < 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each part has its own deadline")
+def test_p9_contributor_that_delays_each_part_takes_at_most_a_fifth_of_the_goodput(monkeypatch):
+    """One worker in twenty attacks, and gets no failure."""
+    execute_batch, attackers = Session._execute_batch, []
+
+    async def delay_part(session, batch):
+        if session._engine._attacker in attackers and isinstance(batch[0], FetchUpload):
+            await asyncio.sleep(0.06)
+        return await execute_batch(session, batch)
+
+    def measure_steps():
+        return sum(measure_commit_intervals(harness, lambda step_count: step_count == 12))
+
+    monkeypatch.setattr(Session, "_execute_batch", delay_part)
+    overrides = (
+        *("model.hidden_size=128", "model.intermediate_size=352", "model.sequence_length=8"),
+        *(*SMALL_RUN, "local.emulate_links=true", "local.rate_scale=0.05"),
+        *("local.workers_per_stage=10", "training.overlap_ramp_steps=0"),
+    )
+    with Harness(*create_settings("micro", 0, overrides, Scenario())) as harness:
+        harness.run_steps(8)
+        clean_seconds = measure_steps()
+        workers = harness.cluster.list_workers(1)
+        worker = max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
+        attackers.append(worker.attacker)
+        measure_steps()
+        assert clean_seconds / measure_steps() >= 0.8
