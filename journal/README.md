@@ -457,6 +457,7 @@ Up to release 0.5.0:
 - [`configure` made workers download their stage again](reload-repeated-the-download.md)
 - [A repeated `init` undid edits of the run file](repeated-init-undid-edits.md)
 - [One configuration](settings.md)
+- [Commands ended with Triton's report of leaks](triton-reports-leaks-at-exit.md)
 
 ## Monitoring
 

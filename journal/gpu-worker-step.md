@@ -67,3 +67,18 @@ still do, by 0.04 GB.
 Open: the count omits the allocator's fragmentation, for which 0.1 GB is little. If a real GPU runs out of memory at the
 requirement, try `PYTORCH_CUDA_ALLOC_CONF=expandable_segments:True` first. An 8 GB GPU holds no end stage: the float32 replica, its
 successor and one gradient are 6.4 GB there, before any prepared weights.
+
+## Checks without a GPU
+
+The code that came after the first run has still not met a GPU. These checks found no fault in it, and none of them executes a kernel:
+
+| Check | Result |
+|---|---|
+| The PTX test with PyTorch 2.11 and Triton 3.6, the oldest supported, for compute capabilities 8.9, 9.0 and 12.0 | Every kernel compiles, has no inexact instruction, and fits the shared memory |
+| Llama, Qwen2 and Qwen3 with masks on all three back ends, and every hand-off and upload codec, on tensors without values | No operation mixes devices |
+
+`benchmarks.kernels.gpu cluster` read a field that the record of strikes no longer has, so a strike would have ended it with a traceback.
+Its `step` now encodes `int2` uploads by default, and the measured 1.6 to 2.2 s were with `int1`.
+
+Triton kernels for `int6` were considered and not written. They would save about 10,000 operations a step, which is 0.08 s at the 8 µs assumed above, of an excess of
+0.2 to 0.8 s. The passes' own launches are the larger part, and only graphs remove those.
