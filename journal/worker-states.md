@@ -97,3 +97,13 @@ One seed's median passed or failed with each unrelated change. Six seeds give 7.
 and 7.5 to 10 after them, pooled 10. So the target of 8 was never met, and the test now pools three seeds and is expected to fail. The count starts at the attempt of the first wrong result.
 Its input gradient or upload is sent when five to seven further attempts have opened, and two more strikes take at least three.
 A probe in the attempt that has already selected the worker would save one, but would share that attempt's sum on the worker.
+
+After the [pooled uplinks](shared-uploads.md) and the other changes of the scheduler, seeds 0 to 8 have medians from 5.5 to 10.5, a pooled one of 8, and a maximum of 11.
+So the test passes, without a margin. We did not find which change gained the two attempts.
+
+## A violator that the quorum needs
+
+With one of three workers absent, only an attacker's own repetition can refute it. An attacker that echoes the forgeries it has already sent
+got its strikes because a probe's quorum asked it first. Once its uploads made it a violator, the draw asked it last, after its probe, and it stayed for 22 attempts with one strike.
+The test had passed only because no upload of it was inspected in time. A probe now asks such a worker at once if the quorum needs every live one.
+An attacker that forges deterministically still gets no strike there.

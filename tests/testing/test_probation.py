@@ -269,7 +269,6 @@ def test_p4_gross_attackers_are_evicted_in_time_with_eight_steps_in_flight():
     assert max(counts) <= 20 and statistics.median(counts) <= 11
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median is about 10")
 def test_p4_median_is_eight_attempts_with_eight_steps_in_flight():
     assert statistics.median(count_attempts_with_eight_steps_in_flight()) <= 8
 

@@ -7,7 +7,7 @@ on any peer, however late or far behind the tested worker is.
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Sequence
 from typing import NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
@@ -210,7 +210,12 @@ class Probes:
         # The most precise codec shows the smallest error, and only its digest is sent.
         upload_format = UploadFormat(max(sizes, key=sizes.__getitem__), generator.getrandbits(31))
         upload = UploadClaim(*fields, [work], upload_format)
-        collection = group.create_task(_audit_work(tasks, work, upload, self._pool.quorum.size))
+        count, live = self._pool.quorum.size, self._pool.list_live_links(attempt.replica_hash)
+        # If the quorum needs a violator, a draw would ask it last, when it has seen its own probe.
+        needed = [
+            item for item in live if len(live) <= count and item.worker_id in self._pool.violators
+        ]
+        collection = group.create_task(_audit_work(tasks, work, upload, count, needed))
         self._probes.appendleft(_Probe(attempt, upload, collection))
 
     async def _run_probe(self, link: WorkerLink, probe: _Probe, attempt: _Attempt) -> None:
@@ -296,10 +301,14 @@ async def _audit_late_reply(late: LateReply) -> None:
 
 
 async def _audit_work(
-    tasks: StageTasks, work: WorkItem, upload: UploadClaim | None, auditor_count: int
+    tasks: StageTasks,
+    work: WorkItem,
+    upload: UploadClaim | None,
+    auditor_count: int,
+    added_links: Sequence[WorkerLink] = (),
 ) -> None:
     auditors = Auditors(tasks)
     try:
-        await start_audit(auditors, [work], auditor_count, upload)
+        await start_audit(auditors, [work], auditor_count, upload, added_links)
     finally:
         auditors.cancel_audits()
