@@ -19,7 +19,12 @@ import pytest
 from stagewise.protocol.worker import Tensors
 from stagewise.transport.peers import parse_address
 from stagewise.transport.system import run_event_loop
-from stagewise.transport.tls import MIN_THREADED_FRAME_BYTES, TlsNetwork, create_tls_context
+from stagewise.transport.tls import (
+    MIN_THREADED_FRAME_BYTES,
+    TlsNetwork,
+    _Channel,
+    create_tls_context,
+)
 from tests.transport.test_tls import OPERATOR, EchoServer
 
 tls_kernel = pytest.importorskip("stagewise.transport.tls_kernel", exc_type=ImportError)
@@ -135,6 +140,29 @@ def test_fault_within_a_frame_never_gives_a_wrong_message(fault):
         await asyncio.gather(*(run_connections(range(index, 12, 4)) for index in range(4)))
 
     run_without_leaks(run_test)
+
+
+@pytest.mark.parametrize("identity", [OPERATOR, OPERATOR.authority_certificate])
+def test_only_a_trusted_peer_is_read_ahead_and_its_frames_keep_their_content(monkeypatch, identity):
+    def record_buffer(channel, size_hint):
+        buffer = get_buffer(channel, size_hint)
+        if len(buffer) > 2**20 and not channel.is_buffer_in_frame:
+            peer_names.add(channel.connection.peer_name)
+        return buffer
+
+    async def run_test(server):
+        connection, generator = await server.connect(identity), random.Random(0)
+        await connection.call(Tensors([b""]), Tensors)
+        server.connections[0].max_frame_bytes = 2**23
+        server.connections[0]._parser._check_header = None  # A worker sends only large replies.
+        messages = [create_message(generator) for _ in range(60)]
+        assert await asyncio.gather(*(connection.call(x, Tensors) for x in messages)) == messages
+        connection.close("the test has ended")
+
+    get_buffer, peer_names = _Channel.get_buffer, set()
+    monkeypatch.setattr(_Channel, "get_buffer", record_buffer)
+    run_without_leaks(run_test)
+    assert peer_names == {"verifier-0", *["operator"] * (identity is OPERATOR)}
 
 
 def test_signals_do_not_interrupt_a_transfer():

@@ -104,7 +104,7 @@ def decode_message(body: bytes | memoryview, is_trusted: bool = True) -> Message
         raise FrameError(f"malformed message: {error}") from None
 
 
-def _allocate_frame(size: int) -> bytearray | mmap.mmap:
+def allocate_frame(size: int) -> bytearray | mmap.mmap:
     """Zeroing the frames would take an eighth of a 7B verifier's event loop."""
     return _create_bytearray(None, size) if size <= MAX_PREALLOCATED_BYTES else map_memory(size)
 
@@ -179,7 +179,7 @@ class FrameParser:
 
     def _begin_frame(self, prefix: memoryview, size: int) -> None:
         """Keep the `prefix` of a frame, or of a header, of `size` bytes."""
-        self._partial = _allocate_frame(size)
+        self._partial = allocate_frame(size)
         memoryview(self._partial)[: len(prefix)] = prefix
         self._unfilled = memoryview(self._partial)[len(prefix) :]
 

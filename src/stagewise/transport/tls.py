@@ -23,6 +23,7 @@ from typing import cast
 from aiohappyeyeballs import start_connection
 
 from stagewise.file_limit import raise_open_file_limit
+from stagewise.protocol.framing import allocate_frame
 from stagewise.protocol.rate import TLS_RECORD_BYTES
 from stagewise.transport.authority import get_authority_name
 from stagewise.transport.connection import Connection
@@ -52,6 +53,9 @@ _BURST_GAP_SECONDS = 100e-6
 # OpenSSL keeps a buffer as large as the largest write. This size also stays in the CPU's cache.
 _WRITE_BYTES = 256 * 1024
 # Filling a buffer ends a read, which costs more than copying a shorter rest of a frame.
+_READ_AHEAD_BYTES, _MIN_BULK_BYTES = 8 * 2**20, 2**17
+"""After a bulk frame, one read takes several. Otherwise each needs two turns of the event loop,
+and a busy verifier receives only 30 hand-offs a second. See journal/verifier-step.md."""
 _MIN_DIRECT_READ_BYTES = 64 * 1024
 # Bounds the time for which one connection's encryption occupies the event loop.
 _MAX_WRITES_PER_ITERATION = 16
@@ -115,6 +119,7 @@ class _Channel(FrameProtocol):
         self._release = release
         self._shaped_stream: ShapedStream | None = None
         self._read_buffer = memoryview(b"")
+        self._may_read_ahead = self._reads_ahead = False
         self._burst = bytearray()
         self._backlog: deque[memoryview] = deque()
         """Slices that are encrypted only when the transport has room for them."""
@@ -136,6 +141,9 @@ class _Channel(FrameProtocol):
         # The event loop's clock may have a resolution of 1 ms, too coarse for a rate estimate.
         self.connection = Connection(self._shaped_stream or self, peer_name, time.perf_counter)
         self.connection.set_pacing_rate = self._set_pacing_rate
+        # A worker's uplink is measured from the arrival of each frame.
+        has_threads = transport.get_extra_info("slices_writes", False)
+        self._may_read_ahead = has_threads and peer_name is not None
         if session.selected_alpn_protocol() != _PROTOCOL_NAME:
             self.connection.close(f"incompatible versions: one side requires {_PROTOCOL_NAME}")
         elif self._accept is not None:
@@ -147,7 +155,11 @@ class _Channel(FrameProtocol):
         self._read_buffer = self.connection.get_receive_buffer()
         is_long = len(self._read_buffer) >= _MIN_DIRECT_READ_BYTES
         self.is_buffer_in_frame = is_long and self._shaped_stream is None
-        if not self.is_buffer_in_frame:
+        if self.is_buffer_in_frame:
+            self._reads_ahead |= self._may_read_ahead and len(self._read_buffer) >= _MIN_BULK_BYTES
+        elif self._reads_ahead:
+            self._read_buffer = memoryview(allocate_frame(_READ_AHEAD_BYTES))
+        else:
             # `size_hint` excludes the start of a record that OpenSSL has already consumed.
             self._read_buffer = memoryview(bytearray(size_hint + TLS_RECORD_BYTES))
         return self._read_buffer
@@ -155,6 +167,10 @@ class _Channel(FrameProtocol):
     def buffer_updated(self, byte_count: int) -> None:
         PROCESS_TRAFFIC.add_received_bytes(byte_count)
         data, self._read_buffer = self._read_buffer[:byte_count], memoryview(b"")
+        if self._reads_ahead and not self.is_buffer_in_frame:
+            self._reads_ahead = byte_count >= _MIN_BULK_BYTES
+            if byte_count < _READ_AHEAD_BYTES // 2:  # A message would retain the whole buffer.
+                data = memoryview(bytes(data))
         if self._shaped_stream is None:
             self._deliver_bytes(data)
         else:
