@@ -39,3 +39,19 @@ Adding the slowness of all parts to the predicted time of its share gained littl
 ## Not tested
 
 The typical overhead of a rare kind of request is the median over the few workers that have had one. After a verifier's start, attackers can be most of those.
+
+## Slowness excused each part of an upload
+
+A reply's allowed time includes the worker's own measured slowness, and an upload has up to 256 parts. A contributor that delayed each part therefore raised its own allowance.
+A part needs no computation, so the sum of delays now excuses no slowness for it, unless another kind of request follows, with whose reply it can leave.
+
+One of 20 workers attacked in the harness, for 168 steps of about 0.13 s. Each cell is one run, relative to one without a delay.
+
+| Delay of each part | Goodput before | Failures | Goodput now | Failures |
+|---|--:|--:|--:|--:|
+| 95% of its allowed time | 72% | 2 | 86% | 3 |
+| 60 ms | 79% | 2 | 80% | 3 |
+| The same, in the last 84 steps | 81% | | 87% | |
+
+`delays_each_part` still fails: it measures steps 13 to 24 of the attack, and the sum reaches its minimum of 0.75 s only after them.
+**Wrong guess:** that its reference, the 12 steps before the attack, is typical. Without any delay, later windows have 61 to 101% of that goodput, and 82% on average.

@@ -101,7 +101,7 @@ def test_p9_auditor_with_a_long_link_sample_is_not_drawn(monkeypatch):
     assert len(samples) > 1 and max(intervals) < 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each part has its own deadline")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its delays add up too slowly")
 def test_p9_contributor_that_delays_each_part_takes_at_most_a_fifth_of_the_goodput(monkeypatch):
     """One worker in twenty attacks, and gets no failure."""
     execute_batch, attackers = Session._execute_batch, []

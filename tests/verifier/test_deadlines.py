@@ -6,7 +6,8 @@ import pytest
 
 from stagewise.detection.worker_states import Outcome, State
 from stagewise.protocol.base import Done, RequestError
-from stagewise.protocol.worker import Ready
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import FetchUpload, Ready
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.timing import (
@@ -91,6 +92,23 @@ def test_delay_outlasts_an_error_and_a_reconnection(error):
         WorkerLink(0, pool.links[0].connection, Ready([], None, 0), pool.typical_overheads)
     )
     assert pool.links[0].timing.delay_seconds == pytest.approx(0.225, rel=0.05)
+
+
+def test_slowness_excuses_no_part_of_an_upload():
+    async def send_parts():
+        for _ in range(10):
+            link.connection.call.return_value = reply = asyncio.get_running_loop().create_future()
+            request = FetchUpload(AttemptId(1, 0, 0), seed=0, offset=0, size=1)
+            result = link.send_request(request, Done, cost, has_deadline=True)
+            await asyncio.sleep(0.1)
+            reply.set_result(Done())
+            await result
+
+    pool, cost = create_pool(is_selected=False), RequestCost(RequestKind.TRANSFER)
+    link = pool.links[0]
+    link.timing.planned_speed = link.timing.speed._replace(slowness=dict.fromkeys(RequestKind, 0.1))
+    run_in_virtual_time(send_parts())
+    assert link.timing.delay_seconds == pytest.approx(0.85, rel=0.05)
 
 
 def test_pause_does_not_end_the_backoff_of_an_earlier_failure():

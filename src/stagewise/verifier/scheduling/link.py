@@ -369,8 +369,12 @@ class WorkerLink:
     def _finish_request(self, request: Request, call: asyncio.Future[Any]) -> None:
         now, timing = asyncio.get_running_loop().time(), self.timing
         service_seconds = now - self._head_start_time
+        # An upload has hundreds of parts, so the worker's own slowness must not excuse each one.
+        uses_device = not all(
+            isinstance(item.message, FetchUpload) for item in islice(self.pending, 2)
+        )
         delay_seconds = service_seconds - timing.compute_allowed_seconds(
-            request.cost, request.uplink
+            request.cost, request.uplink, uses_device
         )
         if delay_seconds > 0 and not request.is_abandoned and self.is_awaited:
             timing.delay_seconds += delay_seconds

@@ -212,9 +212,12 @@ class LinkTiming:
             reply_size / min(self.uplink, max_uplink),
         )
 
-    def compute_allowed_seconds(self, cost: RequestCost, min_uplink: float = 0.0) -> float:
+    def compute_allowed_seconds(
+        self, cost: RequestCost, min_uplink: float = 0.0, uses_device: bool = True
+    ) -> float:
         """Return how long a request may be the worker's oldest before it causes a delay."""
         uplink, downlink, slowness = self.deadline_speed
+        slowness = slowness if uses_device else {}
         # An estimate that no download has confirmed can be far too high.
         downlink = min(downlink, self._peak_download_rate or math.inf)
         speed = Speed(max(uplink, min_uplink), downlink, slowness)
