@@ -45,19 +45,35 @@ The last column corrects each step to `v` = 0.09, by 3 s for each factor e, whic
 | With them, every worker uploads when its own share ends | 0.097 | 11.01 | 11.2 | Rejected |
 | With both, and no slack in the selection | 0.097 | 10.64 | 10.9 | Kept the last |
 | Early uploads and no slack | 0.096 | 10.73 | 10.9 | |
-| With them, half slices of uploads and deltas, and 8 pending requests | 0.097 | 10.52 | 10.7 | See below |
+| With them, half slices of uploads and deltas, and 8 pending requests | 0.097 | 10.52 | 10.7 | See the next table |
 | With them, replies out of order | 0.097 | 10.47 | 10.7 | Not built: 2% |
 | An optimizer of 1.6 s, which bounds the gain of overlapping it with the audits | 0.096 | 10.90 | 11.1 | Not built: 1% |
 
 On an earlier variant of the rule, a fifth repetition by a fast uplink, only to send parts, gained 0.15 s. More bits at the last stages gained nothing.
 A draw that counts the auditors' uplinks ended the uploads 9 s earlier, and the audits 17 s later.
 
+## In virtual time
+
+The production nodes on link seed 0, with an optimizer of 3 s, one run of 8 timed steps each. A quarter of the attempt is steadier than the step, and has a noise of about 0.2 s.
+
+| Variant | `v` | Step | Attempt / 4 | Flow | Decision |
+|---|--:|--:|--:|--:|---|
+| Earlier rule, `int2`; `v` is the queue model's | about 0.125 | 12.03 | 12.04 | 28.9 | |
+| Pooled uplinks, and older parts first | 0.107 | 11.89 | 12.18 | 29.4 | **Kept**: less noise in the same time |
+| And no slack in the selection | 0.110 | 11.94 | 12.37 | 29.1 | Kept, on the queue model's gain alone |
+| And 10 pending requests, not 6 | 0.109 | 11.86 | 11.78 | 29.3 | **Kept**. The queue model showed no gain. |
+| And half slices | 0.110 | 11.69 | 11.71 | 28.5 | Rejected: twice the messages |
+| Half slices with 8 pending requests | 0.111 | 11.59 | 11.66 | 28.4 | |
+| The third row with five steps in flight; attempt / 5 | 0.112 | 11.44 | 11.66 | 33.5 | Rejected: it [raises the loss](loss-gap.md) |
+
+**Two bits cost 2 s a step, and this work won back only about 0.3 s and an eighth of the noise.** On fibre and DSL it gained more: 15.5 s at 1.25 bits became 13.0 s at 2.25.
+
 ## Wrong guesses
 
 - **Latency seemed to be the lever.** Replies out of order shorten the flow from 26 to 20 s, but the uploads then end almost as late.
 - **The queue model was 1 s too optimistic** for the new rule, as it had been before with saturated uplinks. It ranks options, and predicts no step.
-- **A delaying auditor took 23% of the goodput** once more parts were shared. The choice of a part's sender counted its slowness once, but it held several parts.
-  It now counts it for each pending request, and the test loses nothing.
+- **A delaying auditor took 23% of the goodput** once more parts were shared. The choice of a part's sender counted its slowness once, although it held several parts.
+  It now counts it for each pending request, and that test loses nothing.
 
 ## A difference from the real size
 
