@@ -49,7 +49,9 @@ class _Relay:
         try:
             while True:
                 verifier = self._host.random.choice(list(self._verifiers))
-                if (owner := await self._run_session(verifier)) is not None:
+                owner = await self._run_session(verifier)
+                # After a restore, the owner can be a verifier that has been removed since.
+                if owner is not None and owner in self._verifiers:
                     await self._run_session(owner)
                 await asyncio.sleep(RETRY_SECONDS)
         finally:

@@ -200,13 +200,13 @@ class Admissions:
 
     def _send_addresses(self) -> None:
         """A session can outlast all other verifiers that its admission named."""
-        addresses = self._get_member_addresses()
+        addresses = self.get_member_addresses()
         for worker_id, connection in self._admitted.items():
             if connection in self._sent_receipts and self._sent_addresses[worker_id] != addresses:
                 connection.notify(VerifierAddresses(addresses))
                 self._sent_addresses[worker_id] = addresses
 
-    def _get_member_addresses(self) -> dict[str, str]:
+    def get_member_addresses(self) -> dict[str, str]:
         members = select_members(self._config.cluster, self._mirror.state.verifiers)
         return get_verifier_addresses(members)
 
@@ -298,7 +298,7 @@ class Admissions:
             worker_id=identity.worker_id,
             stage_index=identity.stage_index,
             owner=ledger.placements[identity.stage_index].owner,
-            verifiers=self._get_member_addresses(),
+            verifiers=self.get_member_addresses(),
             model=config.model,
             compression=config.compression,
             kernel_version=KERNEL_VERSION,

@@ -64,7 +64,6 @@ from stagewise.transport.identity import Credentials
 from stagewise.transport.peers import (
     Peers,
     get_node_addresses,
-    get_verifier_addresses,
     list_removed_verifiers,
 )
 from stagewise.verifier.admission import Admissions
@@ -419,7 +418,7 @@ class Verifier:
         placements = self._mirror.state.placements
         if not self._mirror.has_live_leader or stage_index >= len(placements):
             raise RequestError("stalled", f"{self._name} waits for a coordinator")
-        verifiers, cluster = get_verifier_addresses(self._peers.cluster), self._config.cluster
+        verifiers, cluster = self._admissions.get_member_addresses(), self._config.cluster
         return RelayAdmission(placements[stage_index].owner, verifiers, cluster.failover_seconds)
 
     def _deliver_to_inbox(self, message: HandOff | Seal) -> None:
