@@ -4,7 +4,7 @@ import asyncio
 import mmap
 import threading
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -23,7 +23,7 @@ from stagewise.verifier.relays import observer
 
 FILE_NAME = "durations.txt"
 TRAFFIC_FILE_NAME = "traffic.bin"
-TIMER_SECONDS = 0.01
+TIMER_SECONDS, FLUSH_SECONDS = 0.01, 0.1
 PARTS = {
     "table_copy": (Inspection, "_copy_tables"),
     "result_decoding": (tasks, "decode_results"),
@@ -57,7 +57,13 @@ def install_timers(directory: Path) -> None:
         PROCESS_TRAFFIC.set_buffer(memoryview(mmap.mmap(counters.fileno(), 0)))
 
     def record_duration(name: str, start_time: float, cpu_seconds: float = 0.0) -> None:
-        file.write(f"{name} {start_time} {time.time() - start_time} {cpu_seconds}\n".encode())
+        lines.append(f"{name} {start_time} {time.time() - start_time} {cpu_seconds}\n")
+
+    def write_lines() -> None:
+        """A write by the measured thread would make it wait for the interpreter lock."""
+        while True:
+            time.sleep(FLUSH_SECONDS)
+            file.write("".join(lines.popleft() for _ in range(len(lines))).encode())
 
     def count_cpu_time(totals, function, *arguments, **options):
         outer_totals, start_seconds = getattr(thread, "totals", ()), time.thread_time()
@@ -93,6 +99,8 @@ def install_timers(directory: Path) -> None:
             await asyncio.sleep(TIMER_SECONDS)
             record_duration("event_loop_stall", due_time)
 
+    lines = deque[str]()
+    threading.Thread(target=write_lines, daemon=True).start()
     thread, submit_task = threading.local(), ThreadPoolExecutor.submit
     ThreadPoolExecutor.submit = submit_counted_task
     for name, (owner, attribute) in PARTS.items():
