@@ -199,6 +199,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [The step time with hash audits](step-time-with-hash-audits.md)
 - [TLS outside the event loop](tls-threads.md)
 - [A 7B verifier's step on 16 cores](verifier-step.md)
+- [Overlapping a 7B verifier's step, and what still limits it](verifier-overlap.md)
 - [A kernel around OpenSSL](tls-kernel.md)
 - [The verifier's cost for each message](control-process-cost.md)
 

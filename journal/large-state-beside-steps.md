@@ -42,4 +42,4 @@ These steps are **slower** than [the earlier ones](real-size-with-hash-audits.md
 twice as long for each parameter, so the machine probably explains much of it. Old and new code did not run alternately, so a regression is not excluded.
 The first stage's load was also too light: its replayed workers failed some requests for an auditor's upload, which they now answer, and a mean of 21 contributed.
 
-The sum, Muon and the store still run in sequence.
+[A later entry](verifier-overlap.md#transfers-and-takeover) measures the transfers and the takeover.

@@ -5,6 +5,8 @@ The target is 5 s with AVX-512, and 10 s with AVX2. A last stage took 34 s on 16
 With [a TLS kernel](#the-interpreter-lock), it took 15 to 21 s and 8.0 s, which still **missed** both targets. The product has that kernel
 in its [reviewed form](tls-kernel.md). The runs below used its first version.
 
+[A later entry](verifier-overlap.md) has the figures with the reviewed kernel and `int2` uploads.
+
 ## Roofline
 
 Core-seconds of one step of a last stage, with 536 million parameters and 30 `int1` uploads. Each measured column is one run of three steps of

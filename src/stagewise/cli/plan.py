@@ -69,7 +69,7 @@ POSITIVE = _FiniteRange(1e-3, 1e9)
 @click.option(
     "--optimizer-seconds",
     type=POSITIVE,
-    help="A verifier's time for the update of a middle stage. Default: 7.6 for the 7b preset.",
+    help="A verifier's time for the update of a middle stage. Default: 4.3 for the 7b preset.",
 )
 @click.option(
     "--process-mbytes",

@@ -1,7 +1,7 @@
 """The optimizer's moments, which take a step's gradient only when the next step needs them.
 
 A commit names only the weights and the replica. By the next step, their predecessors are released,
-so a verifier holds six tensors of a stage's size and not eight. See journal/verifier-step.md.
+so a verifier holds six tensors of a stage's size and not eight. See journal/verifier-overlap.md.
 """
 
 import functools

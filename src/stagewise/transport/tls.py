@@ -54,7 +54,7 @@ _BURST_GAP_SECONDS = 100e-6
 _WRITE_BYTES = 256 * 1024
 _READ_AHEAD_BYTES, _MIN_BULK_BYTES = 8 * 2**20, 2**17
 """After a bulk frame, one read takes several. Otherwise each needs two turns of the event loop,
-and a busy verifier receives only 30 hand-offs a second. See journal/verifier-step.md."""
+and a busy verifier receives only 30 hand-offs a second. See journal/verifier-overlap.md."""
 # Filling a buffer ends a read, which costs more than copying a shorter rest of a frame.
 _MIN_DIRECT_READ_BYTES = 64 * 1024
 # Bounds the time for which one connection's encryption occupies the event loop.

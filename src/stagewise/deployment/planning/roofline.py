@@ -33,10 +33,10 @@ SMOOTHING_EXPONENT = 2.5
 """Fitted in journal/paced-requests.md."""
 RESULT_SIZE_RATIOS = {"int6": 0.6, "int8": 0.73}
 """Of a compressed result to an operand, for a new model. See docs/compression.md."""
-OPTIMIZER_PARAMETERS_PER_SECOND = 53e6
-PROCESS_BYTES_PER_SECOND = 300e6
-"""Both are of one 7B verifier on 16 cores with AVX2: its sum and Muon, and what it sends plus what
-it receives. See docs/performance.md. A scale model does not slow them down."""
+OPTIMIZER_PARAMETERS_PER_SECOND = 95e6
+PROCESS_BYTES_PER_SECOND = 1000e6
+"""Both are of one 7B verifier on 16 cores with AVX-512: its sum and optimizer, and what it sends
+plus what it receives. See docs/performance.md. A scale model does not slow them down."""
 
 DrawLink = Callable[[LocalConfig, random.Random], LinkProfile]
 

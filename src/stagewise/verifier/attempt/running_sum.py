@@ -1,7 +1,7 @@
 """Sums a large stage's uploads as they are accepted, so that `Reduce` adds only the last ones.
 
 Nothing is subtracted: a sum that contains a discarded upload is discarded too.
-See journal/verifier-step.md.
+See journal/verifier-overlap.md.
 """
 
 import asyncio
