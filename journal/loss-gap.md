@@ -1,8 +1,9 @@
 # The gap to dense Muon
 
-The loss should be within 2% of dense, synchronous Muon. These changes took it from 5.0% to 2.9% on a small model, so **the target is still missed**.
-With `int6` hand-offs and [two more changes](#a-second-attempt), it is 3.1% on new seeds.
-Nothing here ran at the shape of `home`, where one run takes several core-hours, or at 7B. Settings were chosen on the reported validation set.
+The loss should be within 2% of dense, synchronous Muon. The first changes took it from 5.0% to 2.9% on a small model.
+With `int6` hand-offs and [two more changes](#a-second-attempt), it was 3.1% on new seeds.
+[A third attempt](#a-third-attempt) reached **1.6 and 2.0% at the width of `home`, and 2.4 and 2.5% on the small model**, for a step that is 2 s longer.
+Nothing here ran with the 32 layers of `home`, where one run takes several core-hours, or at 7B. The first attempt chose its settings on the reported validation set.
 
 ## Each gain, with the production code
 
@@ -154,3 +155,75 @@ None meets both targets, so the default stays the one that meets the step time.
 
 Giving all workers similar bits lowers `v` for the same bytes, but slow uplinks then wait for their auditors. The queue model showed no gain at equal time,
 and virtual time gave 12.8 s for `v = 0.16`.
+
+## A third attempt
+
+Goodput counts only within 2%, so the loss now came before the step time. Three things changed.
+
+| Change | Gain by itself | Measured with | Price |
+|---|--:|---|---|
+| Uploads of [2.25 bits](pooled-uplinks.md): `v` from 0.28 to 0.11 | 0.7% | The proxy at hidden size 64, six seeds | 1.8 s a step |
+| [Whole deltas during the ramp](replica-delta.md#whole-deltas-during-the-ramp) | 0.5% | The same | Nothing after the ramp |
+| A rate of 0.006 for 0.01 in the `home` preset | 0.5 and 0.9% | The proxy at hidden size 256, one seed, two sets of codecs | Nothing |
+
+### The rate had been tuned on the wrong model
+
+The preset's rate came from hidden size 128. The proxy at the width and batch of `home`, with 4 layers and exact hand-offs, takes 15 core-minutes a run.
+The rates are those of the run file, which depth 4 halves.
+
+| Run | Rate | Seed 0 | Seed 1 |
+|---|--:|--:|--:|
+| Dense | 0.003 | 1.1521 | |
+| | 0.004 | | 1.1434 |
+| | 0.005 | 1.1471 | |
+| `v = 0.138`, half a bit | 0.01 | 1.1768 | |
+| | 0.006 | 1.1667 | 1.1694 |
+| `v = 0.08`, one bit | 0.01 | 1.1725 | |
+| | 0.006 | 1.1671 | |
+| `v = 0.09`, half a bit; in the ramp, `v = 0.03` and one bit | 0.006 | 1.1650 | 1.1610 |
+| | 0.0042 | 1.1652 | 1.1633 |
+| The same with `v = 0.2` | 0.006 | | 1.1643 |
+
+### The time to the reference's loss
+
+Losses are from the proxy at hidden size 64, as means of six seeds with a standard error of 0.15%. Steps are from virtual time, and the second one is interpolated.
+The projection again takes 19 to 24% more steps for each 1% of loss.
+
+| Option | `v` | Step, s | Loss | Gap at the width of `home` | Time, projected |
+|---|--:|--:|--:|--:|--:|
+| **2.25 bits: the default** | 0.107 | 11.9 | 1.3309 | 1.8%, measured | 1 |
+| 1.75 bits | 0.19 | 10.8 | +0.47% | 2.3%, projected | 0.98 to 1.00 |
+| The earlier `int1.25` | 0.28 | 10.1 | +0.74% | 2.5%, projected | 0.97 to 1.00 |
+| 2.25 bits and five steps in flight | 0.107 | 11.4 | +0.91% | 2.7%, projected | 1.12 to 1.17 |
+
+The three budgets tie again, and only the largest is under 2%. **No option meets both 2% and 10 s.**
+More bits buy little margin: by the first rows' slope, halving `v` again gains 0.25%, and the queue model prices it at 2 s.
+
+### With the production code
+
+[The manual](../docs/training.md#validation-loss) has the runs, on seeds 4 and 5. At the width of `home` the gaps are 1.62 and 2.01%, where the proxy had 1.55% without the hand-offs' noise.
+The aim was a margin, and there is none. `home` has four times the layers and twice the boundaries, so it may miss the target.
+
+- The eight uploads are a mix that was set by hand to the `v` of virtual time, 0.11. In a cluster, slow stages have more noise and fast ones less.
+- The small model's 2.4 and 2.5% are worse than the 1.9% of `int2` alone in the second attempt, on other seeds. I had expected 1.6%, so two seeds probably resolve no better than 0.4%.
+- AdamW has one rate at the width of `home`. On the small model, 0.0015 and 0.003 gave 1.2830 and 1.2802.
+
+### The test of 200 steps still fails
+
+`test_validation_loss.py` stops at a fifth of the schedule, with 16 microbatches, one rate for both runs, and fixed uploads of `v = 0.25`. Its gap is 8.9%.
+
+| Change from its dense run, which ends at 2.006 | Loss |
+|---|--:|
+| Its uploads | +3.8% |
+| The ramp to depth 4, which also lowers the rate | +3.6% |
+| For comparison: depth 1 at the ramp's mean rate; the ramp at 1.4 times the rate | +3.2; −0.7% |
+| `int6` hand-offs | +0.4% |
+| The ramp and its deltas | +3.7% |
+| The defaults, with the uploads of `home` | +7.8% |
+
+Its own uploads exceed the limit, so no default can pass it. It stays as it is, because short runs do miss the target.
+
+### Not built
+
+The noise falls fourfold with each bit, so half as many uploads of twice the size would remove most of it for the same bytes. The floor on participation fixes the number of shares.
+But one group of auditors could repeat two shares and upload their sum. Uploads would then follow the audits and no longer overlap them, and the votes would need a new design.

@@ -11,7 +11,9 @@ DEFAULT_CODECS = ["hand_off=int6", "weight_gradient=auto", "weights=int0.5"]
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Uploads are noisy, and gradients are stale."
+    strict=True,
+    raises=AssertionError,
+    reason="Noisy uploads and the lower rate for stale gradients slow down a short run.",
 )
 def test_validation_loss_is_within_2_percent_of_dense_muon(capsys):
     def measure_loss(uploads, overrides):
