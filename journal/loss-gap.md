@@ -205,7 +205,7 @@ More bits buy little margin: by the first rows' slope, halving `v` again gains 0
 The aim was a margin, and there is none. `home` has four times the layers and twice the boundaries, so it may miss the target.
 
 - The eight uploads are a mix that was set by hand to the `v` of virtual time, 0.11. In a cluster, slow stages have more noise and fast ones less.
-- The small model's 2.4 and 2.5% are worse than the 1.9% of `int2` alone in the second attempt, on other seeds. I had expected 1.6%, so two seeds probably resolve no better than 0.4%.
+- The small model's 2.4 and 2.5% are worse than the 1.9% of `int2` alone in the second attempt, on other seeds. I had expected about 1.5%, so two seeds probably resolve no better than 0.4%.
 - AdamW has one rate at the width of `home`. On the small model, 0.0015 and 0.003 gave 1.2830 and 1.2802.
 
 ### The test of 200 steps still fails
