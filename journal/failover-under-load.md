@@ -19,4 +19,4 @@ A new leader already met the target. A verifier had three further costs.
    The first log after a snapshot names no base, so a failover in that one step still needs the download.
 3. **The refused attempts finished their audits one after another**, each with a timeout of one flow. Those with a failed flow now do so concurrently. Its gain was not measured alone.
 
-**The full shape has not run with all three.** The small run hid the second cost, and I expected the first change to suffice.
+**The full shape [missed the target](overloaded-verifiers.md#faults-at-16-stages-of-30-workers) with all three.** The small run hid the second cost, and I expected the first change to suffice.

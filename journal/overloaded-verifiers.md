@@ -59,6 +59,12 @@ Without attackers, the first four attempts of that run took 216 to 280 s. An att
 |---|---|---|
 | The scheduler's first estimates, or the first downloads | The virtual benchmark with 2 stages of 128 workers and 4 relays each | No: the longest attempt took 60 s, and the mean 41 s. |
 | Outliers on untrained weights ask a quorum | The harness at the shape of `home`, with 4 stages of 16 workers | No: 1 flag in five attempts. |
+| The first download understates the downlinks, by which audits are paced | The virtual benchmark with 3 stages at a sixteenth of the speed, on seed 1 | Yes: the first four Reduce phases took 52 to 64 s, and the fifth 21 s. |
+| The same | That with the true downlinks after the download, as an experiment | They took 25 to 39 s. |
+
+128 downloads share the verifier's 10 Gbit/s, so the median estimate is 26% of the truth. Only a delta corrects it, and the first four attempts precede the first delta.
+The first test missed that because it had no middle stage, whose audits need two operands. The cost is about two step times, once, so it is left as it is.
+It explains the pattern, but not the whole 216 to 280 s. That run began while another shared its machines, which we could not repeat.
 
 ## Questions for several machines
 
@@ -68,3 +74,49 @@ Their processes need about 400 GB, and virtual time charges no processor, so one
    and reach 3 times the goodput of 480? Do the slow first attempts recur? That needs 16 machines with 4 cores for the trusted nodes, and 20 with 8 for the workers.
 2. Do the promises hold at 16 stages of 30 workers with 48 attackers, when a verifier and the leader are killed, and machines lose power, are partitioned and are destroyed?
    How many step times does each fault cost? That needs 18 machines with 2 cores, one for each verifier, and 5 with 8 for the workers.
+
+## On several machines
+
+Both runs were at `a9d4fa20`, on virtual AMD EPYC machines whose network runs through tunnels. The hypervisor withheld up to 47% of some machines' processor time.
+Times are in seconds of the 7B run, which are real seconds divided by 1.6. `cluster.failover_seconds` was the default, 2 real seconds.
+
+    OPTIONS="--machines HOSTS --secret TEXT --new --steps 1000 --set training.overlap_ramp_steps=0 --set local.memory_limit_gib=2000
+        --set local.rate_scale=0.00244140625 --set local.worker_gflops=2.2875 --set local.delay_scale=1.6"
+    python benchmarks/goodput/multi_machine.py $OPTIONS --index I --run-dir DIR --spread-workers 20 --attack mixed,count=204 \
+        --set local.workers_per_stage=128 --set training.microbatch_count=1024 --set local.relays_per_stage=4
+    python -m benchmarks.faults.real_machines run DIR RECORD_DIR I $OPTIONS --spread-workers 5 --set local.verifier_count=18 \
+        --set local.coordinator_count=3 --attack mixed,count=28 --attack mixed,count=4,start_step=22  # And 30, 38, 46 and 54.
+
+### 2,048 workers
+
+Four attempts were refused, and the fifth committed. All 204 attackers were evicted by step 4, in attempt 8, and no honest worker.
+No stage moved because of load, although a hook measured blocks of 2.6 s at the first stage's start, and of up to 3.2 s on a saturated machine.
+
+| Steps | Condition | Step | Goodput against 480 workers |
+|---|---|--:|--:|
+| 5 to 13 | Stage 3's machine was saturated: it got 63 to 69% of its four cores, and had 370 blocks of over 0.3 s, against at most 29 elsewhere | 21.6 | 2.2 |
+| 17 to 32 | We had replaced that machine | 13.8 | 3.4 |
+
+The reference is 11.7 s, from the 20 steps of the other run that had no fault and no active attacker. It had the recorder, 23 clients that polled the status,
+and only 28 to 40 evictions yet, so it is no exact control. Three times the goodput holds against any reference of over 10.3 s.
+
+Four cores for a verifier and its four relays were too few to absorb a slow machine, and the slowest stage sets the pace. The replacement was also a test: stage 3 moved to a verifier that had its own stage,
+and nothing cascaded. But with 230 workers and without that stage's relays, no step committed in the 90 s before the new machine's return ended the attempt.
+It then needed 37 s to load the stage onto its empty disk. A run of this size needs a standby.
+
+### Faults at 16 stages of 30 workers
+
+Lost step times are counted from the last commit before a fault to the eighth after it, or the fifth for the first fault. The table is in [the manual](../docs/performance.md#on-many-machines).
+Four attackers started two steps after each of the other faults, and the last four without a fault. Their cost is 0.9 over eight steps and 2.9 over nine, because commits come in bursts.
+The killed leader restarted and won the election within a second, so no standby coordinator led. The destroyed machine was first cut off and lost power, so that its record could be copied.
+
+| Part of a verifier's failover | Seconds |
+|---|--:|
+| The refusal of the open attempts, which wait for their audits. The stage moves only when none is open | 8 to 15 |
+| The standby replays the update logs, on two cores that are not slowed with the links | 8 to 11 |
+| The first attempt, on idle links | 27 to 41 |
+
+The last part alone is over two step times. A stage's return costs it again: the leader wants to move the stage back as soon as the old owner is stable,
+so it opens one attempt at the substitute, waits for it, and refills the pipeline a second time. Moving a stage before the refused attempts' audits end, and leaving a stage on a standby, are the untried leads.
+
+When its stage returned after the partition, one verifier logged uvloop's `RuntimeError` for writes to closed connections. We saw no effect, and did not find the cause.

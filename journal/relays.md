@@ -126,10 +126,9 @@ The target is missed. The last row covers ten uneven steps, and a window that be
   Its cost is per message, so it would be the same at real size: over 10 s a step. The profile is flat. Drawing auditors has 9%, since it sums every worker's backlog.
   Checking deadlines had 6%, since each check read all workers' peaks; that now happens once in a tick, and was not measured again.
 - **With attackers and the default `cluster.failover_seconds` of 2, the run collapsed.** Three attempts were refused as usual, and then a verifier was silent for 2 s. The leader changed the placement six times
-  in 15 s, to verifiers that were busy already, and 1,196 workers were offline. We stopped it there. Disputes with a quorum of 43 are the suspect.
+  in 15 s, to verifiers that were busy already, and 1,196 workers were offline. We stopped it there. [A later entry](overloaded-verifiers.md) has the causes, the fixes and a new run.
 
 ## Open
 
 - A worker that opens no channel is served by its verifier, which then fetches its operands. By calculation, three such workers add a quarter to the bytes that limit the step at 1 Gbit/s.
 - Newcomers' downloads still use the verifier's link: 30 of them take 7 minutes at 1 Gbit/s.
-- `OpenRelay` and `coordinator/relay.py` are unrelated to relays, and should be renamed.
