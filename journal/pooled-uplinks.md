@@ -68,6 +68,37 @@ The production nodes on link seed 0, with an optimizer of 3 s, one run of 8 time
 
 **Two bits cost 2 s a step, and this work won back only about 0.3 s and an eighth of the noise.** On fibre and DSL it gained more: 15.5 s at 1.25 bits became 13.0 s at 2.25.
 
+## Real runs
+
+The full shape at `60f9cd25` with 48 attackers, at a sixteenth of the speed on 32 AMD EPYC cores with AVX2. Each has 20 steps, of which 9 are timed. Phases and attempts are medians.
+
+| Seed | Step | Attempt | Flow | Reduce | Prepare | `v` | Refusals | Last eviction, step | A verifier sends, MB a step |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 12.79 | 45.1 | 23.7 | 20.4 | 1.2 | 0.099 | 4 | 2 | 28.5 |
+| 2 | 10.48 | 43.5 | 24.9 | 17.0 | 1.4 | 0.097 | 1 | 5 | 27.0 |
+
+No honest worker was evicted, and none was late in the timed steps. Seed 2 dropped 301 microbatches in the whole run, and none in the timed steps.
+On seed 1, stage 2's uploads ended last, and its longest attempt took 59 s.
+
+**Two runs gave no figure, because our timeouts were too short.** Seed 0 ended at 800 s, on a host that kept its cores waiting for 4,400 s in all.
+A run of 0.5.0 on seed 1 ended at 640 s. That left no time for its other seeds or for the failovers, so the comparison with 0.5.0 rests on
+[its earlier runs](step-time-with-hash-audits.md), which did not alternate with these.
+
+Virtual time on the same commit, with seed 0:
+
+| Run | Timed steps | Step | Attempt | Longest attempt | `v` | Late workers |
+|---|--:|--:|--:|--:|--:|--:|
+| Quiet | 16 | 11.75 | 47.4 | 50.0 | 0.110 | 0 |
+| One restart in each step | 16 | 11.90 | 48.2 | 52.2 | 0.111 | 10 |
+| A tenth pauses for 10 s before each upload | 16 | 13.21 | 51.5 | 57.0 | 0.117 | 38 |
+| The same for 100 s | 16 | 12.59 | 50.4 | 56.3 | 0.115 | 24 |
+| `audit_fraction = 0`, 480 workers | 8 | 12.24 | 47.1 | 49.9 | 0.161 | 0 |
+| Fibre and DSL | 8 | 12.96 | 53.6 | 62.2 | 0.092 | 0 |
+| A wider spread | 8 | 10.33 | 43.2 | 47.6 | 0.104 | 0 |
+| Three stages at 1 Gbit/s | 8 | 53.99 | 214.5 | 216.5 | 0.134 | 0 |
+| With four relays a stage | 8 | 22.41 | 89.2 | 100.0 | 0.143 | 3 |
+| Quiet, after `713ae2eb` tightened the deadlines of parts | 8 | 11.97 | 47.5 | 50.0 | 0.109 | 0 |
+
 ## Wrong guesses
 
 - **Latency seemed to be the lever.** Replies out of order shorten the flow from 26 to 20 s, but the uploads then end almost as late.
