@@ -430,6 +430,7 @@ Superseded by [Hash audits](hash-audits.md):
 - [Phases with the same workers](phases.md)
 - [`stagewise plan`](planning.md)
 - [Removing verifiers](removing-verifiers.md)
+- [Workers and relays did not know the added verifiers](connected-nodes-knew-only-removed-verifiers.md)
 - [A new key outdated every run file's history](settings-history-across-releases.md)
 
 Up to release 0.5.0:
