@@ -463,6 +463,7 @@ Up to release 0.5.0:
 
 ## Monitoring
 
+- [The status named the wrong bottleneck under refusals](bottleneck-under-refusals.md)
 - [The dashboard gave wrong answers at a run's end and after a rollback](dashboard-wrong-answers.md)
 - [Traffic counters in the summary](traffic-counters.md)
 
