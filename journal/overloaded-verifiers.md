@@ -22,7 +22,7 @@ Both runs made the same 1,742 requests for reviews, and took the same virtual ti
 - **One seal starts an audit for each worker**, and all of them drew in one iteration of the loop: 0.8 s without a look at the sockets, even after both changes.
   `TimeSlicer` ends an iteration's audits after 50 ms. Virtual time stands still in an iteration, so the simulator's runs are unchanged, and the table omits this gain.
 
-The draws still grow with the square of the worker count.
+`tests/testing/test_dispute_cost.py` counts the votes. The draws still grow with the square of the worker count.
 
 ## 2. The leader took silence for failure
 
@@ -107,7 +107,7 @@ It then needed 37 s to load the stage onto its empty disk. A run of this size ne
 ### Faults at 16 stages of 30 workers
 
 Lost step times are counted from the last commit before a fault to the eighth after it, or the fifth for the first fault. The table is in [the manual](../docs/performance.md#on-many-machines).
-Four attackers started two steps after each of the other faults, and the last four without a fault. Their cost is 0.9 over eight steps and 2.9 over nine, because commits come in bursts.
+Four attackers started two steps after each of the other faults, and the last four without one. Their cost is 0.9 over eight steps and 2.9 over nine, because commits come in bursts.
 The killed leader restarted and won the election within a second, so no standby coordinator led. The destroyed machine was first cut off and lost power, so that its record could be copied.
 
 | Part of a verifier's failover | Seconds |
@@ -118,5 +118,9 @@ The killed leader restarted and won the election within a second, so no standby 
 
 The last part alone is over two step times. A stage's return costs it again: the leader wants to move the stage back as soon as the old owner is stable,
 so it opens one attempt at the substitute, waits for it, and refills the pipeline a second time. Moving a stage before the refused attempts' audits end, and leaving a stage on a standby, are the untried leads.
+
+After a power loss on all machines, the disks and records were merged. `stagewise audit` passed on 62 steps, and the history checker found no violation in 5,036,083 events.
+It counts 47 of the attackers, each evicted within 8 attempts, and the ledger has all 48 evictions. The record had 12 GB, mostly parts of uploads, and the check took 8.5 minutes.
+No outage was declared, so the check of steps during an outage had nothing to test.
 
 When its stage returned after the partition, one verifier logged uvloop's `RuntimeError` for writes to closed connections. We saw no effect, and did not find the cause.
