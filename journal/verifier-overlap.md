@@ -23,7 +23,17 @@ The rows are in the order of the runs. Times are of steps without a large transf
 | That with at most 96 parts of an upload | 8.2, 10.4, 11.3, 8.1, 9.1 | 9.1 | 65 | 2.9 | 29.1 |
 | After, without `SSL_MODE_RELEASE_BUFFERS`, beside a profiler and a compiler | 9.3, 13.2, 8.7, 9.9, 21.3, 9.1 | 9.6 | 70 | 3.6 | |
 
-The old code ran only once, so a regression of a few percent is not excluded. Its steps are more even. None of the three experiments is kept.
+The old code ran only once here, so a regression of a few percent is not excluded. Its steps are more even. None of the three experiments is kept.
+
+On an idle machine, the verifier had 16 virtual Zen 3 cores with AVX2 to itself. The target there is 10 s.
+
+| Code | Steps, s | Median; mean, s | CPU, s | Of that, the sum | Flow, s | Peak, GB |
+|---|---|--:|--:|--:|--:|--:|
+| Before | 13.5, 14.5, 14.2, 14.3, 14.7, 14.8, 14.6, 14.9 | 14.6; 14.4 | 140 | 25 | 16 to 30 | 32.0 |
+| After | 12.2, 18.6, 13.6, 12.0, 17.6, 12.1, 11.5, 16.2 | 12.9; 14.2 | 128 | 19 | 9 to 20 | 28.6 |
+| Before, cut short | 13.2, 13.8 | | 134 | | 25 | 32.3 |
+
+The median is lower, but **the mean is not**. Every third step is now slow and moves 1.4 times the bytes of the others. We did not find why the attempts form groups.
 
 ## What limits it
 
