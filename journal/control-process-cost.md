@@ -27,6 +27,21 @@ Without it, a collection on `tiny` takes 12 ms and finds about 50 objects. `test
 With two workers: TLS and sockets 22%, the statistics of hand-offs 14%, the upload's checksum 7%, the optimizer and the store 5%.
 With thirty, sending and finishing requests takes about 18%, and drawing auditors 8%. A worker spends 57% in the exact kernels, 9% in TLS, and has no other item above 3%.
 
+## `tiny` on the final code
+
+The manual's command at `3870ad35`, on 16 Zen 5 cores. **Other jobs saturated them**, with a load average of 120 to 206 on 32 cores. Time sufficed for two
+alternating rounds, not three.
+
+| | Microbatches a second | Verifiers' CPU for a step, s | Workers', s |
+|---|--:|--:|--:|
+| This release | 161, 171 | 4.06, 4.02 | 5.16, 5.09 |
+| 0.5.0 | 183, 196 | 3.59, 3.87 | 4.69, 4.99 |
+| `torch.distributed.pipelining`, 1F1B | 62, 67 | | |
+
+The ratio of 2.5 to the peer does **not** show that the target is met. The peer has 16 processes against our 49, so it gets less of a contended core, and each
+delay stalls its lockstep. The manual keeps the earlier figures, which miss the target. The load fell during the runs, which favours 0.5.0, but its CPU time
+was lower in both rounds. So the changes above have not made `tiny` faster than 0.5.0.
+
 ## What failed
 
 | Attempt | Result |
