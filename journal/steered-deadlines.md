@@ -32,7 +32,7 @@ Adding the slowness of all parts to the predicted time of its share gained littl
 ## What found nothing
 
 - 1,648 shares with crafted operands: subnormal, sparse, constant or near the gate's limit, and random bytes with unordered outliers. The CPU and reference back ends, the residual code and the audits agreed on every digest.
-- A fuzzer gave attackers random rules for each type of request: delays, errors, changed bytes, disconnections, limits and link changes, with and without relays. Its 180 runs found nothing, not even the four above, each of which needs several steps in order.
+- A fuzzer gave attackers random rules for each type of request: delays, errors, changed bytes, disconnections, limits and link changes, with and without relays. Its 192 runs found nothing, not even the four above, each of which needs several steps in order.
 - 55 harness runs in which attackers at every stage sent such crafted hand-offs, losses or uploads had no honest strike, committed forgery or stall.
 - Auditors on the fastest tenth of the links that withhold their parts of uploads cost as much as their absence: 0.116 against 0.114 s a step with 10 workers, and 0.135 against 0.144 s with 30.
 
