@@ -508,6 +508,7 @@ Up to release 0.5.0:
 - [Adversaries: what they are for and what they found](adversaries.md)
 - [Attack measurements, and the deadline for evictions](attack-measurements.md)
 - [Attack results of release 0.4.0](attack-results-of-0.4.0.md)
+- [Attack results of release 0.6.0](attack-results-of-0.6.0.md)
 - [`attempts_to_evict` was too low](attempts-to-evict-was-too-low.md)
 - [The baseline commit](baseline.md)
 - [The checkers were weaker than the promises](checkers-were-weaker-than-the-promises.md)

@@ -168,3 +168,18 @@ def test_task_with_known_losses_forces_no_audit(monkeypatch):
     with create_harness(*SMALL_STAGES, "verification.audit_fraction=0") as harness:
         harness.run_steps(2)
     assert results == {False}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two steps commit after refusals")
+def test_p6_hostile_last_stage_commits_no_repeated_input_gradient():
+    overrides = (
+        *("model.stage_count=4", "model.layer_count=4"),
+        *("training.microbatch_count=16", "local.workers_per_stage=3"),
+    )
+    with create_harness(*overrides) as harness:
+        harness.run_steps(40)
+        keys = "target=input_gradient,stage=3,count=3,reviewer=confirm,start_step=40"
+        harness.add_attacks([f"constant,{keys}"])
+        for _ in range(10):
+            harness.run_attempt()
+    assert not any(record.corrupted_microbatch_count for record in harness.get_worker_records())
