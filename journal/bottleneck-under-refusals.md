@@ -7,3 +7,6 @@ and planned a new estimator. A trace of the meter showed otherwise: keepalives w
 The meter divided its busy times by the attempts, and the status divided them by the time between commits.
 
 The meter now counts prepared steps, so both sides of the ratio include the refusals. `test_slow_link_is_the_bottleneck` has the case.
+
+With more pending requests, the estimates for 0.2 and 1 Mbit/s fell to 54 and 51%, so the first guess was partly right. The upper third of the waits in place of their median gave 56 and 59%.
+If a worker waits for longer than it downloads, its downloads now count for the verifier too. Both cases pass with that, the slower one narrowly.

@@ -80,11 +80,14 @@ def test_workers_that_enrolled_without_is_pinned_move(monkeypatch):
 
 
 def test_lost_record_is_caught(monkeypatch):
+    def reports_lost_record(seed):
+        try:
+            return list_lost_records(seed, monkeypatch)
+        except ViolationError as violation:  # The history checker runs first.
+            return "lost a strike" in str(violation)
+
     monkeypatch.setattr(StageDetector, "import_record", lambda *arguments: None)
-    try:
-        assert any(list_lost_records(seed, monkeypatch) for seed in range(8))
-    except ViolationError as violation:  # The history checker runs first.
-        assert "lost a strike" in str(violation)
+    assert any(map(reports_lost_record, range(8)))
 
 
 class PartitionSimulation(simulation.Simulation):

@@ -50,7 +50,9 @@ class UsageMeter:
             "worker_uplink": max(load.uplink for load in loads),
             "worker_downlink": max(load.downlink for load in loads),
             "worker_device": max(load.device for load in loads),
-            "verifier_throughput": statistics.median(self._waits.values()),
+            "verifier_throughput": statistics.median(
+                map(self._compute_verifier_seconds, self._waits)
+            ),
             "optimizer": self._optimizer_seconds,
         }
         self.usage = StageUsage(
@@ -59,6 +61,11 @@ class UsageMeter:
             self._pass_counts[True] / max(1, self._pass_counts.total()),
         )
         self._start_period()
+
+    def _compute_verifier_seconds(self, worker_id: int) -> float:
+        """If a worker mostly waits, the verifier has also limited its peak download rate."""
+        wait_seconds, download_seconds = self._waits[worker_id], self._loads[worker_id].downlink
+        return wait_seconds + download_seconds * (wait_seconds > download_seconds)
 
     def _start_period(self) -> None:
         self._step_count, self._optimizer_seconds = 0, 0.0
