@@ -207,7 +207,8 @@ The aim was a margin, and there is none. `home` has four times the layers and tw
 - The eight uploads are a mix that was set by hand to the `v` of virtual time, 0.11. In a cluster, slow stages have more noise and fast ones less.
 - The small model's 2.4 and 2.5% are worse than the 1.9% of `int2` alone in the second attempt, on other seeds. I had expected about 1.5%, so two seeds probably resolve no better than 0.4%.
 - The small model at a rate of 0.006 gave 1.2404 and 1.2483, which is 2.2 and 2.6%.
-- Dense Muon at the width of `home` gave 1.1419 on seed 4 at a rate of 0.0075, against 1.1282 at 0.005.
+- Dense Muon at the width of `home` gave 1.1419 on seed 4 at a rate of 0.0075, and 1.1390 at 0.0037, against 1.1282 at 0.005.
+  The proxy's optimum was flatter. Those two runs used 4 and 8 processes in place of 2, which should not matter, and was not checked.
 - AdamW has one rate at the width of `home`. On the small model, 0.0015 and 0.003 gave 1.2830 and 1.2802.
 
 ### The test of 200 steps still fails
