@@ -501,6 +501,7 @@ Up to release 0.5.0:
 - [Adversaries and checks under hash audits](adversaries-under-hash-audits.md)
 - [Checks that became weaker with hash audits](checks-weakened-by-hash-audits.md)
 - [Comparing a run's weights with one process](equivalence-test.md)
+- [Fault checks on real processes after the change to hash audits](fault-checks-with-hash-audits.md)
 - [The whole `7b` preset on separate machines](whole-7b-model.md)
 
 Up to release 0.5.0:
