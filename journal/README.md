@@ -503,6 +503,7 @@ Up to release 0.5.0:
 - [Comparing a run's weights with one process](equivalence-test.md)
 - [Fault checks on real processes after the change to hash audits](fault-checks-with-hash-audits.md)
 - [The whole `7b` preset on separate machines](whole-7b-model.md)
+- [Simulator seeds of release 0.6.0](simulator-seeds-of-0.6.0.md)
 
 Up to release 0.5.0:
 
