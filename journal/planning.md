@@ -44,7 +44,7 @@ Nine of its twelve intervals took 31 to 37 s, and three 56 to 59 s. The second u
 probably limited it. Neither was repeated more slowly, so an error of the model is not excluded. The second's traffic agrees: a relay sent 4.6 MB a step, against 4.4.
 In virtual time, three full stages at 1 Gbit/s took 53.1 s without relays and 18.7 s with four each. The plan gives 53.6 and 18.7 s.
 
-With uploads of [2.25 bits](pooled-uplinks.md), the plan gives 11.9 s for `home`, against 12.8 and 10.5 s on real processes.
+With uploads of [2.25 bits](pooled-uplinks.md), the plan gives 11.9 s for `home`, against 11.6, 12.8 and 10.5 s on real processes.
 For those three stages it gives 52.9 and 23.4 s, against 54.0 and 22.4 s in virtual time. The small runs were not repeated.
 
 Traffic in the first small run: a worker sent 0.24 MB a step, as planned. It received 0.50 MB and a verifier sent 9.7 MB, against 0.63 and 11.4.

@@ -70,21 +70,22 @@ The production nodes on link seed 0, with an optimizer of 3 s, one run of 8 time
 
 ## Real runs
 
-The full shape at `60f9cd25` with 48 attackers, at a sixteenth of the speed on 32 AMD EPYC cores with AVX2. Each has 20 steps, of which 9 are timed. Phases and attempts are medians.
+The full shape at `60f9cd25`, and seed 0 at `3de975b8`, with 48 attackers, at a sixteenth of the speed on 32 AMD EPYC cores with AVX2. Each has 20 steps, of which 9 are timed. Phases and attempts are medians.
 
 | Seed | Step | Attempt | Flow | Reduce | Prepare | `v` | Refusals | Last eviction, step | A verifier sends, MB a step |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0 | 11.58 | 46.0 | 24.1 | 18.4 | 1.4 | 0.106 | 4 | 3 | 28.6 |
 | 1 | 12.79 | 45.1 | 23.7 | 20.4 | 1.2 | 0.099 | 4 | 2 | 28.5 |
 | 2 | 10.48 | 43.5 | 24.9 | 17.0 | 1.4 | 0.097 | 1 | 5 | 27.0 |
 
 No honest worker was evicted, and none was late in the timed steps. Seed 2 dropped 301 microbatches in the whole run, and none in the timed steps.
 On seed 1, stage 2's uploads ended last, and its longest attempt took 59 s.
 
-**Two runs gave no figure, because our timeouts were too short.** Seed 0 ended at 800 s, on a host that kept its cores waiting for 4,400 s in all.
+**Two runs gave no figure, because our timeouts were too short.** A first run of seed 0 ended at 800 s, and the second needed 810 s.
 A run of 0.5.0 on seed 1 ended at 640 s. That left no time for its other seeds or for the failovers, so the comparison with 0.5.0 rests on
 [its earlier runs](step-time-with-hash-audits.md), which did not alternate with these.
 
-Virtual time on the same commit, with seed 0:
+Virtual time at `60f9cd25`, with seed 0:
 
 | Run | Timed steps | Step | Attempt | Longest attempt | `v` | Late workers |
 |---|--:|--:|--:|--:|--:|--:|
