@@ -21,3 +21,8 @@ def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_slowed():
 @pytest.mark.xfail(strict=False, raises=ViolationError, reason="the cause is unknown")
 def test_steps_commit_while_one_of_three_workers_withholds():
     assert run_seed(23314).counts["Commit"] >= 4
+
+
+@pytest.mark.xfail(strict=False, raises=ViolationError, reason="its first strike is late")
+def test_p4_attacker_that_withholds_its_audits_has_no_late_first_strike():
+    assert run_seed(29055).counts["Eviction"] >= 1
