@@ -55,6 +55,29 @@ def test_change_to_a_callee_in_another_file_invalidates_the_cache(package):
     assert run_caller(package) == "30 20.5 0"
 
 
+@pytest.mark.parametrize(
+    "import_statement",
+    [
+        "from stagewise.settings.limits import OFFSET",
+        "from stagewise.settings import OFFSET",
+        "from stagewise.settings import (\n    OFFSET,\n    limits,\n)",
+        "from stagewise.settings import limits as module\nOFFSET = module.OFFSET",
+        "import stagewise.settings.limits\nOFFSET = stagewise.settings.limits.OFFSET",
+    ],
+)
+def test_change_to_a_constant_in_a_module_without_kernels_invalidates_the_cache(
+    package, import_statement
+):
+    (package / "settings").mkdir()
+    (package / "settings/__init__.py").write_text("from stagewise.settings.limits import OFFSET\n")
+    (package / "settings/limits.py").write_text("from stagewise.base import BASE as OFFSET\n")
+    (package / "callee.py").write_text(import_statement + CALLEE_SOURCE.format(offset="OFFSET"))
+    (package / "base.py").write_text("BASE = 1\n")
+    assert run_caller(package) == "11 1.5 0"
+    (package / "base.py").write_text("BASE = 20\n")
+    assert run_caller(package) == "30 20.5 0"
+
+
 def test_private_attributes_of_numba_still_select_the_store(package):
     """`jit.py` sets `Dispatcher._cache` and `Cache._cache_file`, and reads `Cache._impl`."""
     run_caller(package)

@@ -8,7 +8,7 @@ import contextlib
 import functools
 import pickle
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -24,15 +24,37 @@ CPU_FEATURES: list[str] = cpu_target.target_context.codegen().magic_tuple()[2].s
 """The instruction sets for which numba compiles, such as `+avx2`. Part of its cache key."""
 
 _KERNEL_IMPORT = re.compile(rb"\n(?:from|import) (?:numba|stagewise\.jit)\b")
+_PACKAGE_IMPORT = re.compile(rb"(?:from|import) (stagewise[\w.]*)(?: import (\([^)]*|.*))?")
 _CHECKSUM_SIZE = blake3.digest_size
 _OPTIONS: Any = {"error_model": "numpy", "no_cfunc_wrapper": True}
 
 
+def _list_imported_modules(source: bytes) -> Iterator[str]:
+    """Yield each dotted name that `source` imports from this package. Not all are modules."""
+    for module, names in _PACKAGE_IMPORT.findall(source):
+        yield module.decode()
+        yield from (f"{module.decode()}.{name.decode()}" for name in re.findall(rb"\w+", names))
+
+
 @functools.cache
 def _hash_kernel_sources() -> bytes:
-    """A kernel's machine code includes the functions and constants of other kernel modules."""
-    sources = (path.read_bytes() for path in sorted(Path(__file__).parent.rglob("*.py")))
-    return blake3(b"".join(filter(_KERNEL_IMPORT.search, sources))).digest()
+    """Hash the modules with kernels, and every module that they import, directly or not.
+
+    A kernel's machine code includes the functions and constants of any of them.
+    """
+    package = Path(__file__).parent
+    sources = {}
+    for path in package.rglob("*.py"):
+        name = ".".join(path.relative_to(package.parent).with_suffix("").parts)
+        sources[name.removesuffix(".__init__")] = path.read_bytes()
+    pending_names = [name for name, source in sources.items() if _KERNEL_IMPORT.search(source)]
+    hashed_names = set()
+    while pending_names:
+        name = pending_names.pop()
+        if name in sources and name not in hashed_names:
+            hashed_names.add(name)
+            pending_names += _list_imported_modules(sources[name])
+    return blake3(b"".join(sources[name] for name in sorted(hashed_names))).digest()
 
 
 class _KernelFiles:
