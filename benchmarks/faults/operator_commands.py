@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from stagewise.audit.run import audit_run
 from stagewise.deployment.access.provisioning import update_run_files
-from stagewise.deployment.backups.backup import restore_backup
+from stagewise.deployment.backups.restore import restore_backup
 from stagewise.deployment.control import STATUS_TIMEOUT_SECONDS, NoLeaderError, call_leader
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses

@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from stagewise.cli.options import EXISTING_DIRECTORY, OUTPUT_DIRECTORY, PathOrUrl
-from stagewise.deployment.backups.backup import restore_backup
+from stagewise.deployment.backups.restore import restore_backup
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.transfers.object_store import Location
 from stagewise.protocol.eviction_text import format_time
