@@ -292,3 +292,20 @@ def test_download_that_waits_for_a_silent_verifier_finds_a_new_copy(run_with_nod
         assert await download == data
 
     run_with_nodes(run_test)
+
+
+def test_blob_that_is_written_during_a_collection_stays_intact(run_with_nodes, monkeypatch):
+    async def run_test(node, *_):
+        blob_id, data = create_blob(100, expiry=9)
+        list_files = node.host.disk.list_files
+
+        async def list_files_before_write(directory):
+            names = await list_files(directory)
+            await node.store.replicate_blobs({blob_id: data}, [], None)
+            return names
+
+        monkeypatch.setattr(node.host.disk, "list_files", list_files_before_write)
+        await node.store.collect_garbage(LedgerState())
+        assert node.store.has_intact_blobs([blob_id])
+
+    run_with_nodes(run_test)

@@ -23,10 +23,8 @@ def list_missing_copies(
             report = get_report(name)
             capacity = report.capacity if report and report.is_current else None
             if capacity is None or stage_index not in capacity.missing_blobs:
-                # Until its first listing, a healthy holder has what the ledger says it stored.
-                is_healthy = report and report.is_current and not report.disk_error
-                is_confirmed = is_healthy and name in state.holders[stage_index]
-                missing, lost = set() if is_confirmed else set(live), set()
+                # A holder of the last commit may have deleted its copy since.
+                missing, lost = set(live), set()
             else:
                 missing = set(capacity.missing_blobs[stage_index]).intersection(live)
                 lost &= missing

@@ -15,6 +15,7 @@ from stagewise.coordinator.capacity import (
     has_larger_footprint,
 )
 from stagewise.coordinator.copies import list_missing_copies
+from stagewise.coordinator.copy_check import CopyCheck
 from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.disk_reserve import DiskReserves
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
@@ -213,13 +214,14 @@ class Leader:
                 f"{', '.join(names)}. Add a verifier first."
             )
 
-    def is_drained(self, names: Collection[str]) -> bool:
+    def is_drained(self, names: Collection[str], copy_check: CopyCheck) -> bool:
         """Return whether other verifiers hold every stage, each with two complete copies."""
         state = self._ledger.state
         if any(name in names for item in state.placements for name in item.holders):
             return False
         reports = {name: self._health.get_report(name) for name in self._machines}
-        return not list_missing_copies(state, reports.get)
+        # The listings show a disk that was lost after the check.
+        return copy_check.poll_completion() and not list_missing_copies(state, reports.get)
 
     def get_stage_report(self, stage_index: int) -> StageReport | None:
         placements = self._ledger.state.placements

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.command_order import CommandOrder
+from stagewise.coordinator.copy_check import CopyCheck
 from stagewise.coordinator.deferred_records import RecordCheck
 from stagewise.coordinator.leader import Leader
 from stagewise.coordinator.pending_changes import describe_pending_changes
@@ -357,15 +358,17 @@ class Coordinator:
         with _convert_ledger_errors():
             await leader.check_removal(names)
             leader.drained_names.update(names)
+            copy_check = CopyCheck(self._peers, state)
             try:
                 while leader is self._leader and not connection.is_closed:
-                    if leader.is_drained(+leader.drained_names):
+                    if leader.is_drained(+leader.drained_names, copy_check):
                         await leader.check_removal(+leader.drained_names)
-                        if leader is self._leader and leader.is_drained(names):
+                        if leader is self._leader and leader.is_drained(names, copy_check):
                             self._ledger.remove_verifiers(names)
                             break
                     await asyncio.sleep(EPOCH_POLL_SECONDS)
             finally:
+                copy_check.close()
                 leader.drained_names.subtract(names)
         while list_remaining_names():
             if state.epoch > epoch or connection.is_closed:

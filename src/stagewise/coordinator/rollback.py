@@ -27,7 +27,7 @@ async def check_checkpoint_copies(
         subject = f"{label} of stage {stage_index}"
         for retry_count in range(max_retry_count + 1):
             try:
-                return await _require_copies(
+                return await require_copies(
                     peers, state.placements[stage_index], blob_ids, state.length
                 )
             except ConnectionError as error:
@@ -54,9 +54,10 @@ async def check_checkpoint_copies(
     await asyncio.gather(*(check_detector(i, key) for i, key in enumerate(detectors) if key))
 
 
-async def _require_copies(
+async def require_copies(
     peers: Peers, placement: Placement, blob_ids: tuple[BlobId, ...], ledger_length: int
 ) -> None:
+    """Return once each holder has hashed `blob_ids`, and has downloaded the ones that it lacks."""
     request = StoreBlobs(placement.owner, {}, blob_ids, rehashes=True, ledger_length=ledger_length)
     for name in placement.holders:
         await call_with_progress(peers, name, request, Done, blob_ids)

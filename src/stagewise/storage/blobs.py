@@ -226,11 +226,12 @@ class BlobStore:
     ) -> None:
         """Delete the garbage of `state`, except leased blobs and those of `select_protected`."""
         await self._leases.load_leases()
+        earlier_ids = set(self._intact)  # The listing may lack a blob that is written meanwhile.
         stored, self._ledger = await self._list_blobs(), state
         live = state.get_live_blobs() | self._leases.get_leased_blobs()
         kept = live.union(select_protected(stored))
         garbage = [key for key in stored if key not in kept and _is_expired(key, state)]
-        self._intact.intersection_update(stored)
+        self._intact -= earlier_ids.difference(stored)
         self._unreadable.intersection_update(live)
         for blob_id in self._progress.keys() - {*stored, *live, *self._repairs}:
             del self._progress[blob_id]

@@ -157,6 +157,7 @@ class Verifier:
         self._placements: tuple[Placement, ...] = ()
         self._settings_hash = ""
         self._has_new_strike = asyncio.Event()
+        self._has_new_placements = asyncio.Event()
 
     async def run(self, address: str) -> None:
         await self._mirror.open()
@@ -264,6 +265,7 @@ class Verifier:
             self._disconnect_returned_holders(placements)
             self._prober.set_placements(placements)
             self._placements = placements
+            self._has_new_placements.set()
         has_new_settings = self._settings_hash != self._mirror.state.settings_hash
         self._settings_hash = self._mirror.state.settings_hash
         for stage_index, hosted in list(self._stages.items()):
@@ -475,8 +477,12 @@ class Verifier:
         return send_message
 
     async def _monitor_resources(self) -> None:
+        """The leader counts a copy only once a listing after its `Assignment` shows it."""
         while True:
-            await asyncio.sleep(DISK_CHECK_SECONDS)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(DISK_CHECK_SECONDS):
+                    await self._has_new_placements.wait()
+            self._has_new_placements.clear()
             await self._check_resources()
             self._start_assigned_stages()
 
