@@ -53,6 +53,10 @@ class TokenFileMetadata(msgspec.Struct, frozen=True):
     """The result of `hash_encoding`. Releases before 0.5.0 did not record it."""
     counted_token_count: int | None = None
     """Of a file of conversations, whose other tokens have `UNCOUNTED_FLAG`."""
+    vocabulary_size: int = 0
+    added_word_ids: tuple[int, ...] | None = None
+    """The tokenizer's size, and those of `added_tokens` that ordinary text can produce. Releases up
+    to 0.6.0 recorded neither."""
 
 
 def read_metadata(token_file: Path) -> TokenFileMetadata | None:
@@ -192,6 +196,8 @@ def _write_tokens(
         added_tokens={key: text for key, text in tokenizer.added_tokens.items() if is_used[key]},
         encoding_hash=hash_encoding(tokenizer),
         counted_token_count=counted_token_count if has_flags else None,
+        vocabulary_size=tokenizer.vocabulary_size,
+        added_word_ids=tuple(key for key in sorted(tokenizer.added_word_ids) if is_used[key]),
     )
 
 

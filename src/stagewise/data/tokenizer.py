@@ -63,6 +63,8 @@ class Tokenizer(Protocol):
     start_token_id: int | None
     end_token_id: int
     added_tokens: dict[int, str]
+    added_word_ids: frozenset[int]
+    """The added tokens that ordinary text can produce."""
     dtype: np.dtype
 
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch: ...
@@ -124,6 +126,7 @@ class ByteTokenizer:
 
     def __init__(self) -> None:
         self.added_tokens: dict[int, str] = {}
+        self.added_word_ids: frozenset[int] = frozenset()
 
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
         parts = [text.encode() + b"\0" * is_last for text, _, is_last in fragments]
@@ -184,6 +187,9 @@ class HuggingFaceTokenizer:
         )
         added = self._tokenizer.get_added_tokens_decoder()
         self.added_tokens = {token_id: token.content for token_id, token in added.items()}
+        self.added_word_ids = frozenset(
+            key for key, token in added.items() if parse_special_tokens or not token.special
+        )
         self._encoder = self._tokenizer
         if not parse_special_tokens:
             self._encoder = _hide_special_pieces(self._tokenizer)
