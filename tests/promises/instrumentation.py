@@ -9,7 +9,9 @@ import time
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 from msgspec.structs import replace
+from torch import Tensor
 
 from stagewise.deployment.nodes import trusted_nodes
 from stagewise.deployment.run_directory import RunDirectory
@@ -20,8 +22,9 @@ from stagewise.protocol.storage import AppendEntries
 from stagewise.protocol.trusted import FlowReport, HandOff, Prepared, Reduce, ReduceReport
 from stagewise.protocol.worker import Audit, Backward, Upload, WeightsDelta
 from stagewise.storage.entry import parse_entries
-from stagewise.testing.history.events import EventWriter
+from stagewise.testing.history.events import EventWriter, UploadsSummed, get_history_directory
 from stagewise.testing.history.recorder import MessageRecorder, record_detector_loads
+from stagewise.testing.history.sums import observe_sums
 from stagewise.testing.history.tap import TappedMessage, install_tap
 from stagewise.transport.tls import TlsNetwork
 
@@ -48,8 +51,14 @@ def get_reached_file(run_directory: RunDirectory, name: str) -> Path:
     return run_directory.launcher_directory / f"{name}.reached"
 
 
+def get_gradient_file(run_directory: RunDirectory, event: UploadsSummed) -> Path:
+    name = f"{event.node}-{event.attempt.epoch}-{event.attempt.number}-{event.stage_index}.npy"
+    return get_history_directory(run_directory.path) / name
+
+
 def instrument_node(run_directory: RunDirectory, spec: NodeSpec) -> None:
-    recorder = MessageRecorder(spec.name, EventWriter(run_directory.path, spec.name).write_event)
+    writer = EventWriter(run_directory.path, spec.name)
+    recorder = MessageRecorder(spec.name, writer.write_event)
     breakpoints = _Breakpoints(run_directory, spec)
 
     def observe_message(tapped: TappedMessage) -> None:
@@ -59,8 +68,20 @@ def instrument_node(run_directory: RunDirectory, spec: NodeSpec) -> None:
     install_tap(observe_message)
     if spec.role == "verifier":
         record_detector_loads(run_directory.path, spec.name)
+        _record_sums(run_directory, spec.name, writer)
     if (routes_file := get_routes_file(run_directory)).exists():
         _install_routes(json.loads(routes_file.read_text())[spec.name])
+
+
+def _record_sums(run_directory: RunDirectory, name: str, writer: EventWriter) -> None:
+    """Store each sum of float32 uploads too, for the comparison with a single process."""
+
+    def record_sum(event: UploadsSummed, gradient_sum: Tensor) -> None:
+        if all(upload.upload_format.codec == "float32" for upload in event.uploads):
+            np.save(get_gradient_file(run_directory, event), gradient_sum.numpy())
+        writer.write_event(event)
+
+    observe_sums(lambda: name, record_sum).__enter__()
 
 
 class _Breakpoints:

@@ -21,6 +21,7 @@ from stagewise.protocol.records import (
     Strikes,
     WorkerMove,
 )
+from stagewise.protocol.worker import UploadFormat
 from stagewise.testing.history.checker import (
     check_honest_workers,
     check_ownership,
@@ -40,6 +41,7 @@ from stagewise.testing.history.events import (
     StatusReceived,
     StepPrepared,
     TaskReceived,
+    UploadsSummed,
     WorkersImpaired,
     compute_digest,
 )
@@ -97,6 +99,21 @@ def alter_results(history: History, kind: str, stage_index: int, **changes) -> H
         return replace(result, **values)
 
     return alter_events(history, ResultSent, alter_result)
+
+
+def alter_sums(history: History, **changes) -> History:
+    """Like `alter_results`, for the sums of all stages."""
+
+    def alter_sum(event: UploadsSummed) -> UploadsSummed:
+        values = {name: change(getattr(event, name)) for name, change in changes.items()}
+        is_selected = history.get_recorded_id(event.attempt).step == STEP
+        return replace(event, **values) if is_selected else event
+
+    return alter_events(history, UploadsSummed, alter_sum)
+
+
+def alter_summed_upload(history: History, **changes) -> History:
+    return alter_sums(history, uploads=lambda old: (replace(old[0], **changes), *old[1:]))
 
 
 def corrupt_digests(digests: tuple[str, ...]) -> tuple[str, ...]:
@@ -251,7 +268,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ),
     (
         "P1",
-        "free of dropped",
+        "no honest upload",
         lambda h: alter_results(h, "upload", 2, microbatches=lambda old: (*old, 99)),
     ),
     (
@@ -266,7 +283,22 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ),
     ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, result_ids=corrupt_digests)),
     ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, outputs=corrupt_digests)),
-    ("P1", "no honest upload", lambda h: alter_results(h, "transfer", 1, outputs=corrupt_digests)),
+    (
+        "P5",
+        "honest workers disagree",
+        lambda h: alter_results(h, "transfer", 1, outputs=corrupt_digests),
+    ),
+    ("P1", "no honest upload", lambda h: alter_summed_upload(h, digest="0")),
+    ("P1", "with the digest of its upload", lambda h: alter_summed_upload(h, digest="0")),
+    (
+        "P1",
+        "no honest upload",
+        lambda h: alter_summed_upload(h, upload_format=UploadFormat("float32", -1)),
+    ),
+    ("P1", "summed microbatches", lambda h: alter_sums(h, uploads=lambda old: old[1:])),
+    ("P1", "summed microbatches", lambda h: alter_sums(h, uploads=lambda old: old + old[:1])),
+    ("P1", "its uploads' sum", lambda h: alter_sums(h, relative_error=lambda old: 1e-5)),
+    ("P1", "summed no uploads", lambda h: alter_sums(h, node=lambda old: "verifier-9")),
     (
         "P1",
         "forward pass at stage 2",

@@ -60,6 +60,6 @@ def test_upload_with_a_dropped_microbatch_is_caught(monkeypatch):
         cover_work(uploads, [*work_items, *(work for share in shares for work in share)])
 
     monkeypatch.setattr(Uploads, "cover_work", cover_supersets)
-    with pytest.raises(ViolationError, match="free of dropped microbatches"):
+    with pytest.raises(ViolationError, match=r"P1: .* summed microbatches \[.*\], not"):
         for seed in SEEDS:
             Simulation(seed).run()

@@ -288,7 +288,7 @@ def test_planted_bug_is_caught(monkeypatch, plant_bug, expected):
         try:
             run_seed(seed)
         except ViolationError as violation:
-            if re.match(expected, str(violation)):
+            if re.search(f"^{expected}", str(violation), re.MULTILINE):
                 return
             other_violations.append(f"seed {seed}: {violation}")
     pytest.fail(f"no seed reports {expected!r}; other violations: {other_violations}")

@@ -32,5 +32,5 @@ def test_reference_finds_verifiers_that_use_their_own_run_files(monkeypatch):
     monkeypatch.delitem(faults._SETTING_CHOICES, "training.max_steps_in_flight")
     monkeypatch.setattr(LedgerState, "resolve_config", lambda self, config: config)
     monkeypatch.setattr(record_rules, "_validate_settings_hash", lambda state, settings_hash: None)
-    with pytest.raises(ViolationError, match="P1"):
+    with pytest.raises(ViolationError, match=r"P1: .* the change of"):
         SettingsSimulation(0).run()

@@ -1,6 +1,7 @@
-"""Rebuilds the path of each committed microbatch from the workers' side alone.
+"""Rebuilds the path of each committed microbatch from the workers' side.
 
-It uses neither the routes nor the digests that the verifiers report.
+It uses neither the routes nor the digests that the verifiers report. It compares the workers'
+uploads with the bytes that `sums.py` has observed in the verifiers.
 """
 
 import itertools
@@ -8,18 +9,24 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from stagewise.codecs.tokens import encode_inputs, encode_labels
 from stagewise.protocol.records import Refusal
-from stagewise.testing.history.events import Digest, ResultSent, compute_digest
+from stagewise.testing.history.events import (
+    Digest,
+    ResultSent,
+    SummedUpload,
+    UploadsSummed,
+    compute_digest,
+)
 from stagewise.testing.history.history import History
 from stagewise.testing.history.timeline import CommittedStep
 
 MAX_HARMLESS_COLLUDER_COUNT = 4
 """One more can be the worker and all auditors of a microbatch."""
+MAX_SUM_ERROR = 1e-6
+"""For `UploadsSummed.relative_error`: the rounding of a float32 sum."""
 _EMPTY_DIGEST = compute_digest(b"")
-_AUDITED_KINDS = ("forward", "backward", "transfer")
+_AUDITED_KINDS = ("forward", "backward", "upload")
 
 
 class _Row(NamedTuple):
@@ -79,39 +86,22 @@ def find_auditors(history: History, step: CommittedStep, stage_index: int) -> di
 def _list_stage_results(
     history: History, step: CommittedStep, stage_index: int
 ) -> list[ResultSent]:
-    """An upload also counts as transferred if its auditors or parts have the claimed digest."""
-    results = [
+    return [
         result
         for name in _list_eligible_names(history, step, stage_index)
         for result in history.results.get((step.commit.attempt, name), [])
     ]
-    copies = {
-        (item.result_ids, item.outputs)
-        for item in results
-        if item.kind == "transfer" and not item.microbatches
-    } | _assemble_uploads(history, results)
-    return results + [
-        replace(item, kind="transfer")
-        for item in results
-        if item.kind == "upload" and (item.result_ids, item.outputs) in copies
-    ]
 
 
-def _assemble_uploads(
-    history: History, results: Sequence[ResultSent]
-) -> set[tuple[tuple[Digest], tuple[Digest]]]:
-    """Return the result ID and digest of each worker's own parts, and of all workers' together.
+def _get_sums(history: History, step: CommittedStep, stage_index: int) -> list[UploadsSummed]:
+    owner = step.placements[stage_index].owner
+    return history.sums.get((step.commit.attempt, stage_index, owner), [])
 
-    An honest worker's part replaces an attacker's.
-    """
-    contents = defaultdict[tuple[Digest, str | None], bytearray](bytearray)
-    for item in sorted(results, key=lambda item: item.node not in history.attacks):
-        if (part := item.part) is None:
-            continue
-        for content in (contents[part.upload_id, item.node], contents[part.upload_id, None]):
-            content += bytes(max(0, part.offset - len(content)))
-            content[part.offset : part.offset + len(part.content)] = part.content
-    return {((key,), (compute_digest(bytes(item)),)) for (key, _), item in contents.items()}
+
+def _describe_claim(result: ResultSent) -> SummedUpload | None:
+    if result.kind != "upload" or result.upload_format is None:
+        return None
+    return SummedUpload(result.microbatches, result.upload_format, *result.outputs)
 
 
 def _find_confirmations(
@@ -124,11 +114,12 @@ def _find_confirmations(
         for claim in result.list_claims() if result.kind == "audit" else ():
             names_by_claim[claim].add(result.node)
     contributors = set(map(history.names.get, step.commit.stages[stage_index].contributors))
+    summed = {item for event in _get_sums(history, step, stage_index) for item in event.uploads}
     auditors = defaultdict[int, set[str]](set)
     for result in results:
         if result.kind == kind and result.node in contributors:
             claims = itertools.cycle(result.list_claims())
-            is_usable = kind != "transfer" or step.samples.keys() >= set(result.microbatches)
+            is_usable = kind != "upload" or _describe_claim(result) in summed
             for index in result.microbatches if is_usable else ():
                 auditors[index] |= names_by_claim[next(claims)] - {result.node}
     return auditors
@@ -230,20 +221,22 @@ def _find_gap(
 def _check_uploads(
     history: History, step: CommittedStep, results: Sequence[Sequence[ResultSent]]
 ) -> Iterator[str]:
-    """An upload that is wrong or incomplete, or holds a dropped microbatch, cannot be used."""
+    """The gradient is the sum of honest uploads that hold each committed microbatch once."""
     for stage_index, stage_results in enumerate(results):
-        missing = set(step.samples)
-        transfers = {(item.node, item.outputs) for item in stage_results if item.kind == "transfer"}
-        for result in stage_results:
-            if (
-                result.kind == "upload"
-                and (result.node, result.outputs) in transfers
-                and not history.find_wrong_microbatches(result)
-                and step.samples.keys() >= set(result.microbatches)
-            ):
-                missing.difference_update(result.microbatches)
-        if missing:
-            yield (
-                f"stage {stage_index} got no honest upload for microbatches {sorted(missing)} of "
-                f"{step.commit.attempt} that is free of dropped microbatches"
-            )
+        location = f"stage {stage_index} of {step.commit.attempt}"
+        honest = {
+            _describe_claim(result)
+            for result in stage_results
+            if not history.find_wrong_microbatches(result)
+        }
+        if not (sums := _get_sums(history, step, stage_index)):
+            yield f"the owner of {location} summed no uploads"
+        for event in sums:
+            for upload in (item for item in event.uploads if item not in honest):
+                yield f"{location} summed bytes that are no honest upload: {upload}"
+            indices = sorted(index for upload in event.uploads for index in upload.microbatches)
+            if indices != sorted(step.samples):
+                yield f"{location} summed microbatches {indices}, not {sorted(step.samples)}"
+            if event.relative_error > MAX_SUM_ERROR:
+                error = event.relative_error
+                yield f"the gradient of {location} differs from its uploads' sum by {error:.2g}"

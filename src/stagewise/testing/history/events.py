@@ -12,12 +12,13 @@ import msgspec
 from blake3 import blake3
 
 from stagewise.protocol.records import AttemptId, StageCommit
+from stagewise.protocol.worker import UploadFormat
 
 OPERATOR_NODE = "operator"
 Digest = str
-TaskKind = Literal["forward", "backward", "takeover", "upload", "transfer", "part", "audit"]
-"""An `upload` has the digest that the worker claims, and a `transfer` that of all its bytes.
-If they need several replies, each is a `part`."""
+TaskKind = Literal["forward", "backward", "takeover", "upload", "transfer", "audit"]
+"""An `upload` has the digest that the worker claims, and a `transfer` that of its bytes, if one
+reply has all of them."""
 _DIGEST_SIZE = 8
 
 
@@ -52,14 +53,6 @@ class TaskReceived(Event, frozen=True):
     audit_inputs: tuple[Digest, ...] = ()
 
 
-class UploadPart(msgspec.Struct, frozen=True):
-    """Some bytes of the upload with the result ID `upload_id`."""
-
-    upload_id: Digest
-    offset: int
-    content: bytes
-
-
 class ResultSent(Event, frozen=True):
     """A worker answered a task."""
 
@@ -74,7 +67,7 @@ class ResultSent(Event, frozen=True):
     replica_hash: str | None = None
     result_ids: tuple[Digest, ...] = ()
     """For each of `outputs`, a hash of all the arguments that determine it."""
-    part: UploadPart | None = None
+    upload_format: UploadFormat | None = None
 
     def list_claims(self) -> list[tuple[Digest, Digest]]:
         return list(zip(self.result_ids, self.outputs, strict=True))
@@ -84,6 +77,24 @@ class StrikeReceived(Event, frozen=True):
     """A worker was told of a strike."""
 
     detail: str
+
+
+class SummedUpload(msgspec.Struct, frozen=True):
+    """`digest` is that of the bytes in the verifier's memory, whatever their senders claimed."""
+
+    microbatches: tuple[int, ...]
+    upload_format: UploadFormat
+    digest: Digest
+
+
+class UploadsSummed(Event, frozen=True):
+    """A verifier passed a stage's gradient to its optimizer."""
+
+    attempt: AttemptId
+    stage_index: int
+    uploads: tuple[SummedUpload, ...]
+    relative_error: float
+    """The distance of the gradient from the sum of `uploads`, divided by the sum of their norms."""
 
 
 class StepPrepared(Event, frozen=True):
@@ -174,6 +185,7 @@ AnyEvent = (
     | TaskReceived
     | ResultSent
     | StrikeReceived
+    | UploadsSummed
     | StepPrepared
     | ProgressReceived
     | DetectorLoaded

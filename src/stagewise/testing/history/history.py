@@ -21,6 +21,7 @@ from stagewise.testing.history.events import (
     ProcessStarted,
     ResultSent,
     TaskReceived,
+    UploadsSummed,
     compute_digest,
 )
 from stagewise.testing.history.timeline import Timeline
@@ -90,6 +91,14 @@ class History:
         for event in self.select_events(ResultSent):
             results[self.get_recorded_id(event.attempt), event.node].append(event)
         return results
+
+    @functools.cached_property
+    def sums(self) -> Mapping[tuple[AttemptId, int, str], list[UploadsSummed]]:
+        """By attempt, stage index and verifier name."""
+        sums = defaultdict(list)
+        for event in self.select_events(UploadsSummed):
+            sums[self.get_recorded_id(event.attempt), event.stage_index, event.node].append(event)
+        return sums
 
     @functools.cached_property
     def corrupt_microbatches(self) -> dict[ResultSent, set[int]]:

@@ -29,7 +29,6 @@ from stagewise.testing.history.events import (
     Digest,
     ResultSent,
     TaskKind,
-    UploadPart,
     compute_digest,
     compute_digests,
     shorten_digest,
@@ -82,9 +81,9 @@ class ResultRecorder:
         if isinstance(task, Upload) and isinstance(reply, WeightGradient):
             claim = self._describe_claim(task, reply.digest)
             key = task.attempt, task.upload_format.seed
-            return [claim, *self._describe_part(key, 0, reply.payload)]
+            return [claim, *self._describe_transfer(key, reply.payload)]
         if isinstance(task, FetchUpload) and isinstance(reply, WeightGradient):
-            return self._describe_part((task.attempt, task.seed), task.offset, reply.payload)
+            return self._describe_transfer((task.attempt, task.seed), reply.payload)
         if isinstance(task, Audit) and isinstance(reply, Digests):
             return [self._describe_audit(task, reply.content)]
         if isinstance(task, TakeOver) and isinstance(reply, Done):
@@ -122,7 +121,12 @@ class ResultRecorder:
         upload_format = task.upload_format
         upload_id = self._shares[task.attempt].create_upload_id(task.microbatches, upload_format)
         claim = self._create_event(
-            "upload", task, [], outputs=(shorten_digest(digest),), result_ids=(upload_id,)
+            "upload",
+            task,
+            [],
+            outputs=(shorten_digest(digest),),
+            result_ids=(upload_id,),
+            upload_format=upload_format,
         )
         self._add_transfer(claim, upload_format)
         return claim
@@ -131,16 +135,16 @@ class ResultRecorder:
         size = self._codecs.get_gradient_codec(upload_format.codec).payload_size
         self._transfers[claim.attempt, upload_format.seed] = _Transfer(claim, size)
 
-    def _describe_part(
-        self, key: tuple[AttemptId, int], offset: int, content: memoryview
+    def _describe_transfer(
+        self, key: tuple[AttemptId, int], content: memoryview
     ) -> list[ResultSent]:
+        """A part of an upload has no digest to compare. `UploadsSummed` covers it."""
         if not content:  # The worker may have restarted since its audit.
             return []
         claim, size = self._transfers[key]
-        if len(content) == size:
-            return [replace(claim, kind="transfer", outputs=(compute_digest(bytes(content)),))]
-        part = UploadPart(claim.result_ids[0], offset, bytes(content))
-        return [ResultSent("part", claim.attempt, (), part=part, node=self._name)]
+        if len(content) != size:
+            return []
+        return [replace(claim, kind="transfer", outputs=(compute_digest(bytes(content)),))]
 
     def _describe_audit(self, task: Audit, content: bytes) -> ResultSent:
         passes = _Passes() if task.summed_count is None else self._audited_sum

@@ -2,7 +2,7 @@
 
 import contextlib
 import copy
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from stagewise.audit.ledger import Replay
 from stagewise.audit.routes import find_route_violation
@@ -15,13 +15,21 @@ from stagewise.storage.entry import create_entry
 from stagewise.testing.history.checker import find_violations
 from stagewise.testing.history.events import EvictionRecorded
 from stagewise.testing.history.history import History
+from stagewise.testing.history.sums import observe_sums
 from stagewise.testing.history.timeline import Timeline
 from stagewise.testing.simulator.capacity import check_memory
 from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.detectors import DetectorChecker
 from stagewise.testing.simulator.durability import DurabilityChecker
+from stagewise.testing.simulator.loop import get_current_process
 from stagewise.testing.simulator.reference import ReferenceChecker
 from stagewise.testing.simulator.world import ViolationError
+
+
+def _get_process_name() -> str:
+    process = get_current_process()
+    assert process is not None
+    return process.name
 
 
 class RunChecker:
@@ -38,12 +46,17 @@ class RunChecker:
 
     @contextlib.contextmanager
     def check_run(self) -> Iterator[None]:
-        """A violation in the history is raised first, because it can cause any later error."""
+        """Raise every violation. The history's come first, because they can cause the others."""
+        sums = observe_sums(_get_process_name, lambda event, _: self._cluster.events.append(event))
         try:
-            with self._detectors.observe_detectors():
+            with self._detectors.observe_detectors(), sums:
                 yield
-        finally:
-            self._check_history()
+        except Exception as error:
+            self._check_history(
+                error.violations if isinstance(error, ViolationError) else [("error", repr(error))]
+            )
+            raise
+        self._check_history()
 
     def save_history(self) -> Callable[[], None]:
         """Return a function that checks the history, and then discards its part after this call."""
@@ -61,10 +74,11 @@ class RunChecker:
 
         return restore_history
 
-    def _check_history(self) -> None:
+    def _check_history(self, others: Sequence[tuple[str, str]] = ()) -> None:
         if violations := find_violations(self.get_history()):
             # An evicted auditor also breaks P1, which would hide the cause.
-            raise ViolationError(*min(violations, key=lambda item: item.guarantee != "P3"))
+            first, *rest = sorted(violations, key=lambda item: item.guarantee != "P3")
+            raise ViolationError(first.guarantee, first.detail, *rest, *others)
 
     def get_history(self) -> History:
         cluster, records = self._cluster, self.timeline.records

@@ -10,11 +10,11 @@ from stagewise.testing.simulator.loop import Process, VirtualTimeLoop
 
 
 class ViolationError(Exception):
-    """The simulated system broke a guarantee."""
+    """The simulated system broke one or more guarantees. The message has one line for each."""
 
-    def __init__(self, guarantee: str, detail: str) -> None:
-        super().__init__(f"{guarantee}: {detail}")
-        self.guarantee = guarantee
+    def __init__(self, guarantee: str, detail: str, *others: tuple[str, str]) -> None:
+        self.violations = [(guarantee, detail), *others]
+        super().__init__("\n".join(": ".join(item) for item in self.violations))
 
 
 class World:
