@@ -56,6 +56,11 @@ def test_backup_is_on_another_machine():
     assert compute_placements(1, (), ALL, ALL, machines=machines)[0].backup == "verifier-2"
 
 
+def test_sole_member_of_a_restored_run_does_not_take_both_copies():
+    current, machines = INITIAL[:2], {"verifier-0": "machine-0"}
+    assert compute_placements(2, current, ALL[:1], ALL[:1], machines=machines) == current
+
+
 def test_one_survivor_cannot_keep_two_copies():
     assert compute_placements(4, (), ALL[:1], ALL[:1]) == ()
     assert compute_placements(4, INITIAL, ALL[:1], ALL[:1]) == INITIAL

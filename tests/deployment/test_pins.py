@@ -3,8 +3,11 @@
 import json
 import shutil
 
+import pytest
+
 from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.storage.files import read_state
 from tests.cluster import invoke_command, run_command, start_cluster
 from tests.deployment.machines import Machines, wait_until
 
@@ -94,3 +97,20 @@ def test_stopped_local_run_is_pinned_and_a_lost_pin_blocks_no_backup(tmp_path, c
     assert "14 committed steps" in invoke_command("audit", copy)
     assert invoke_command("checkpoint", "list", copy).split()[:3] == ["0", "pinned", "14"]
     assert export_weights(copy, tmp_path / "model", 0) == export_weights(run, tmp_path / "model", 0)
+
+
+@pytest.mark.parametrize("step", [0, 4])
+def test_restored_run_does_not_retain_a_pinned_step_that_its_backup_omits(tmp_path, step):
+    with Machines(tmp_path, 1, *RETENTION, "training.step_count=13") as machines:
+        operator, backup, copy = machines.operator, tmp_path / "backup", tmp_path / "copy"
+        machines.start_run()
+        wait_until(lambda: read_current_state(RunDirectory(operator)).initial_stages)
+        invoke_command("checkpoint", "pin", step, operator)
+        machines.start_worker("worker", machines.create_invitation())
+        machines.wait_for_status(lambda status: status["state"] == "finished")
+        blob_id = read_current_state(RunDirectory(operator)).get_pinned_blobs()[step][-1]
+        (tmp_path / "verifier-0/nodes/verifier-0/blobs" / blob_id).unlink()
+        invoke_command("backup", operator, "-o", backup, "--allow-outdated")
+    invoke_command("restore", backup, copy)
+    assert not read_state(copy / "nodes/verifier-0").get_retained_stages()
+    assert "13 committed steps" in invoke_command("audit", copy)

@@ -5,8 +5,34 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from stagewise.config import ClusterConfig
+from stagewise.protocol.topology import NodeLocation, Topology
+from stagewise.storage.machines import Membership
+from stagewise.storage.membership import apply_member_changes
 from tests.storage.test_replication import heal_cluster, inject_random_fault, use_virtual_time
 from tests.storage.virtual_cluster import VirtualCluster
+
+
+@pytest.mark.parametrize(
+    ("recorded", "machine_ids", "unconfirmed", "expected"),
+    [
+        ("a:1 b:1", "", "a:1 removed c:1", "a:1 removed c:1"),
+        ("a:1 b:1 a:2", "", "a:1 removed a:2 b:2", "a:1 removed a:2 b:2"),
+        ("a:1 a:2 a:3", "", "a:1 a:2 removed", "a:1 a:2 removed"),
+        ("a:1 removed c:1", "", "a:1 b:1", "a:1 removed c:1"),
+        ("a:1 a:2 b:1", "", "a:1 a:2 removed", "a:1 a:2 b:1"),
+        ("a:1 alias:2 b:1", "x x y", "a:1 alias:2 removed", "a:1 alias:2 b:1"),
+        ("a:1 b:1", "x y", "a:1 removed a:2", "a:1 b:1 a:2"),
+        ("a:1 a:2", "", "a:1 removed", "a:1 a:2"),
+    ],
+)
+def test_unconfirmed_removal_applies_only_if_a_leader_could_accept_it(
+    recorded, machine_ids, unconfirmed, expected
+):
+    recorded, unconfirmed = tuple(recorded.split()), tuple(unconfirmed.split())
+    topology = Topology(tuple(NodeLocation((item,)) for item in machine_ids.split()))
+    cluster, latest = ClusterConfig(verifiers=unconfirmed), Membership(recorded, topology)
+    assert apply_member_changes(cluster, latest, recorded, unconfirmed) == tuple(expected.split())
 
 
 async def start_with_members(member_count, *arguments, **options):

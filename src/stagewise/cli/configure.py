@@ -21,6 +21,7 @@ from stagewise.deployment.configuration.run_update import (
 from stagewise.deployment.control import call_leader, request_change, request_leader_state
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.stored_status import read_longest_ledger
+from stagewise.deployment.members import store_members
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.base import Done
@@ -46,7 +47,7 @@ from stagewise.protocol.status import (
 )
 from stagewise.storage.settings import assign_revision, identify_settings
 from stagewise.training.schedule import compute_depth, compute_learning_rate
-from stagewise.transport.peers import extend_cluster, list_removed_verifiers
+from stagewise.transport.peers import extend_cluster, list_removed_verifiers, remove_verifiers
 
 
 @click.command("configure")
@@ -112,12 +113,13 @@ def _add_verifiers(run_directory: RunDirectory, config: RunConfig) -> None:
 
 
 def _remove_verifiers(run_directory: RunDirectory, config: RunConfig) -> None:
-    if not (names := list_removed_verifiers(config.cluster.verifiers)):
-        return
-    removed = list_removed_verifiers(request_leader_state(run_directory).verifiers)
-    if names := [name for name in names if name not in removed]:
+    members = request_leader_state(run_directory).verifiers
+    store_members(run_directory, members)
+    requested, removed = map(list_removed_verifiers, (config.cluster.verifiers, members))
+    if names := [name for name in requested if name not in removed]:
         click.echo(f"Moving the stages of {', '.join(names)}, until each has two other copies.")
         request_change(run_directory, RemoveVerifiers(tuple(names)), Done)
+        store_members(run_directory, remove_verifiers(members, names))
         click.echo(f"Removed {', '.join(names)}. Erase the bundle, or rotate the credentials.")
 
 

@@ -58,7 +58,8 @@ def command(
     else:
         click.echo(
             "Rename nodes/ to nodes.old/ in each bundle that you have not restored, and delete the "
-            "run's keys from etcd if you use it. Then start every trusted node."
+            "run's keys from etcd if you use it. Then start every trusted node. The run "
+            f"needs all of {', '.join(result.verifier_names)}."
         )
     if result.is_paused:
         click.echo(

@@ -61,7 +61,8 @@ def place_stages(
     """
     names = list(cluster.machines)
     is_measured = bool(current) or None not in cluster.capacities.values()
-    has_holders = len(cluster.capacities) == len(names) or can_keep_two_copies(
+    has_one_copy = len(names) == 1 and not any(placement.backup for placement in current)
+    has_holders = (has_one_copy and bool(cluster.capacities)) or can_keep_two_copies(
         cluster.capacities, cluster.machines
     )
     stage_bytes = max((footprint.disk_bytes for footprint in footprints), default=0)

@@ -1,19 +1,21 @@
-"""Decides which new verifiers the next epoch may count in its quorum."""
+"""Decides which verifiers the next epoch may count in its quorum."""
 
 import asyncio
 from collections.abc import Sequence
 from contextlib import closing
+from itertools import starmap
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from stagewise.config import REMOVED_ADDRESS
+from stagewise.config import REMOVED_ADDRESS, ClusterConfig
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import GetMirrorStatus, MirrorStatus
 from stagewise.protocol.topology import NodeLocation
-from stagewise.storage.quorum import LEDGER_CHANNEL
+from stagewise.storage.machines import Membership, infer_location
+from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers, get_verifier_addresses
+from stagewise.transport.peers import Peers, get_verifier_addresses, merge_members, select_members
 
 
 class Addition(NamedTuple):
@@ -24,6 +26,39 @@ class Addition(NamedTuple):
     """Those that the new members reported, by name."""
     refusal: str | None = None
     """Why `members` lacks a requested verifier, and the remedy."""
+
+
+def apply_member_changes(
+    cluster: ClusterConfig,
+    latest: Membership,
+    recorded: tuple[str, ...],
+    unconfirmed: Sequence[str],
+) -> tuple[str, ...]:
+    """Return the members of a restored ledger, which has `recorded`. `latest` is of any ledger.
+
+    No ledger shows the further changes of `unconfirmed`. Its removals apply only if a leader could
+    have accepted them: two verifiers remain, on two machines unless all shared one.
+    """
+    confirmed = merge_members(recorded, latest.verifiers)
+    extended = (*confirmed, *unconfirmed[len(confirmed) :])
+    reduced = merge_members(extended, unconfirmed)
+    previous = get_verifier_addresses(replace(cluster, verifiers=latest.verifiers))
+    reported = dict(zip(previous, latest.topology.locations, strict=False))
+
+    def locate_verifier(name: str, address: str) -> NodeLocation:
+        """The host identifies the machine of an added verifier, which has reported no IDs."""
+        machine_ids = infer_location(address).machine_ids
+        if name in reported and previous[name] == address:
+            machine_ids += reported[name].machine_ids
+        return NodeLocation(machine_ids)
+
+    def create_quorum(members: tuple[str, ...]) -> Quorum:
+        addresses = get_verifier_addresses(selected := select_members(cluster, members))
+        return Quorum(selected, list(starmap(locate_verifier, addresses.items())))
+
+    before, after = create_quorum(extended), create_quorum(reduced)
+    is_acceptable = len(after.names) > 1 and after.spans_machines >= before.spans_machines
+    return reduced if is_acceptable else extended
 
 
 async def find_new_members(

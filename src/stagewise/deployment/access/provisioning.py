@@ -5,6 +5,7 @@ from pathlib import Path
 
 from stagewise.config import RunConfig
 from stagewise.deployment.configuration.rendering import render_run_file, update_run_file
+from stagewise.deployment.members import preserve_members
 from stagewise.deployment.phases.predecessor import read_predecessor
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.files import replace_file
@@ -23,6 +24,7 @@ def provision_run(run_directory: RunDirectory, config: RunConfig) -> Authority:
 
 def provision_bundles(run_directory: RunDirectory, config: RunConfig) -> Authority:
     """Prepare one bundle for each trusted node."""
+    preserve_members(run_directory, config.cluster)
     authority = _provision_operator(run_directory, config)
     run_directory.remove_launch_path()
     for name in get_node_addresses(config.cluster):

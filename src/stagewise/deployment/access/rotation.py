@@ -12,9 +12,10 @@ from stagewise.deployment.access.provisioning import (
 )
 from stagewise.deployment.control import STATUS_TIMEOUT_SECONDS
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.members import request_members
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.transport.authority import save_credentials
-from stagewise.transport.peers import get_node_addresses
+from stagewise.transport.peers import extend_cluster, get_node_addresses, select_members
 from stagewise.transport.system import create_host
 from stagewise.transport.tls import NewerCredentialsError
 
@@ -35,11 +36,13 @@ def rotate_credentials(run_directory: RunDirectory) -> None:
     config = provisioned.read_config()
     if has_bundles:
         asyncio.run(_check_generation(run_directory))
+    members = select_members(config.cluster, request_members(run_directory))
+    cluster = extend_cluster(members, config.cluster.verifiers)
     authority = authority.rotate_secret()
     save_credentials(run_directory.get_credentials_directory(OPERATOR_NAME), authority)
     # Unlike `init`, this leaves the run files alone, whose edits no command has checked.
     write_credentials = write_bundle_credentials if has_bundles else write_node_credentials
-    for name in get_node_addresses(config.cluster):
+    for name in get_node_addresses(cluster):
         write_credentials(run_directory, authority, name, config)
 
 

@@ -53,7 +53,7 @@ from stagewise.storage.files import read_blob, read_state
 from stagewise.storage.settings import identify_settings, select_latest_config
 from stagewise.transport.peers import (
     Peers,
-    merge_members,
+    select_members,
 )
 from stagewise.transport.system import create_host
 
@@ -82,13 +82,15 @@ def create_backup(
         lease_id = None
         for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
             try:
-                manifest = _copy_last_step(run_directory, staging, allows_outdated, lease_id)
+                manifest, members = _copy_last_step(
+                    run_directory, staging, allows_outdated, lease_id
+                )
                 break
             except BlobUnavailableError as error:
                 if remaining_count == 0:
                     if not allows_outdated:
                         raise BlobUnavailableError(f"{error}. {LOST_BLOB_ADVICE}") from error
-                    manifest = _copy_surviving_step(run_directory, staging, error)
+                    manifest, members = _copy_surviving_step(run_directory, staging, error)
                     break
             # A fast run deletes a step's blobs between the reading of the ledger and their lease.
             lease_id = _suspend_verifier_collection(run_directory)
@@ -97,7 +99,7 @@ def create_backup(
             RunDirectory(staging.path),
             read_portable_run_file(run_directory).encode(),
         )
-        _update_run_file(RunDirectory(staging.path))
+        _update_run_file(RunDirectory(staging.path), members)
         store_backup_keys(run_directory, RunDirectory(staging.path), includes_secret)
         write_json(staging.path / MANIFEST_FILE_NAME, manifest)
     return manifest
@@ -118,17 +120,19 @@ def _suspend_verifier_collection(run_directory: RunDirectory) -> str:
 
 def _copy_last_step(
     run_directory: RunDirectory, staging: Staging, allows_outdated: bool, lease_id: str | None
-) -> Manifest:
+) -> tuple[Manifest, tuple[str, ...]]:
+    """Return the manifest, and the verifiers of the whole ledger."""
     unix_time = time.time()
     with open_ledger(run_directory) as ledger:
         state = ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
     prefix = create_prefix(state, unix_time)
-    return _copy_prefix(run_directory, ledger, prefix, staging, allows_outdated, lease_id)
+    manifest = _copy_prefix(run_directory, ledger, prefix, staging, allows_outdated, lease_id)
+    return manifest, state.verifiers
 
 
 def _copy_surviving_step(
     run_directory: RunDirectory, staging: Staging, cause: BlobUnavailableError
-) -> Manifest:
+) -> tuple[Manifest, tuple[str, ...]]:
     with open_ledger(run_directory) as ledger:
         store_exclusions(RunDirectory(staging.path), ledger.state)
     damaged_ids: set[BlobId] = set()
@@ -146,7 +150,7 @@ def _copy_surviving_step(
                     ledger.state.committed_step_count,
                     cause,
                 )
-            return manifest
+            return manifest, ledger.state.verifiers
     raise BlobUnavailableError(f"{cause}, and no earlier committed step is complete") from cause
 
 
@@ -216,8 +220,8 @@ def _copy_ledger(run_directory: RunDirectory, prefix: LedgerPrefix, staging: Pat
             time.sleep(COPY_RETRY_SECONDS)
 
 
-def _update_run_file(backup: RunDirectory) -> None:
-    """A node's run file lacks the settings and verifiers of each later `configure`."""
+def _update_run_file(backup: RunDirectory, members: tuple[str, ...]) -> None:
+    """A run file may lack what a later `configure` changed, or have what one has refused."""
     state = read_state(backup.path)
     if state.checkpoint_metadata and (data := read_blob(backup.path, state.checkpoint_metadata)):
         files = decode_checkpoint_metadata(data)
@@ -225,7 +229,4 @@ def _update_run_file(backup: RunDirectory) -> None:
     config = select_latest_config(state.settings, backup.read_config())
     if identify_settings(get_shared_settings(config)) not in config.training.settings_history[-1:]:
         config = replace_history(config, ())  # `init` would take the new values for edits.
-    cluster = replace(
-        config.cluster, verifiers=merge_members(config.cluster.verifiers, state.verifiers)
-    )
-    update_run_files(backup, replace(config, cluster=cluster))
+    update_run_files(backup, replace(config, cluster=select_members(config.cluster, members)))

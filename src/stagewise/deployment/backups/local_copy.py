@@ -27,15 +27,20 @@ from stagewise.transport.peers import (
     list_removed_verifiers,
     parse_address,
     remove_verifiers,
+    select_members,
 )
 
 
-def create_copy(backup: RunDirectory, directory: Path) -> None:
-    """Create a directory for `stagewise local` that names no node or etcd of the original."""
+def create_copy(backup: RunDirectory, members: tuple[str, ...], directory: Path) -> None:
+    """Create a directory for `stagewise local` that names no node or etcd of the original.
+
+    `members` are those of the backup's ledger.
+    """
     config, authority = backup.read_config(), create_copy_authority(backup)
     create_directory(directory)
     output = RunDirectory(directory)
-    count, verifiers = len(config.cluster.coordinators), config.cluster.verifiers
+    count = len(config.cluster.coordinators)
+    verifiers = select_members(config.cluster, members).verifiers
     addresses = _draw_other_addresses(
         get_node_addresses(config.cluster).values(), count + len(verifiers)
     )

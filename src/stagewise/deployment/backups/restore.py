@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
 from stagewise.deployment.access.exclusions import (
     list_missing_evictions,
@@ -25,6 +24,7 @@ from stagewise.deployment.backups.local_copy import create_copy
 from stagewise.deployment.backups.survivors import SurvivingExclusions
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import open_ledger
+from stagewise.deployment.members import read_members
 from stagewise.deployment.run_directory import (
     FIRST_COORDINATOR_NAME,
     RunDirectory,
@@ -47,13 +47,14 @@ from stagewise.storage.entry import Entry, create_entry
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.files import iterate_entries
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.machines import Membership
+from stagewise.storage.membership import apply_member_changes
 from stagewise.storage.sqlite_log import LedgerFile
 from stagewise.transport.peers import (
     get_verifier_addresses,
     get_verifier_index,
     list_removed_verifiers,
-    merge_members,
-    remove_verifiers,
+    select_members,
 )
 
 
@@ -64,6 +65,7 @@ class RestoreResult(NamedTuple):
     is_paused: bool
     eviction_count: int
     revocation_count: int
+    verifier_names: list[str]
     warnings: list[str]
 
 
@@ -88,11 +90,14 @@ def _restore_files(
     """`backup` has the files of `source`, except perhaps the blobs."""
     manifest, state = read_backup(source, backup)
     if is_empty(run_directory.path):
-        create_copy(RunDirectory(backup), run_directory.path.resolve())
+        create_copy(RunDirectory(backup), state.verifiers, run_directory.path.resolve())
     verifier_names = _check_destination(run_directory, manifest)
     exclusions = _collect_exclusions(source, backup, manifest, state, run_directory, survivors)
-    sources = [source]
-    for name, blob_ids in _assign_blobs(state, verifier_names, manifest.omitted_steps).items():
+    recorded = state.verifiers or RunDirectory(backup).read_config().cluster.verifiers
+    members = _select_members(recorded, exclusions.latest_state, run_directory, verifier_names)
+    holder_names = [name for name in verifier_names if name not in list_removed_verifiers(members)]
+    cluster, sources = run_directory.read_config().cluster, [source]
+    for name, blob_ids in _assign_blobs(state, holder_names, manifest.omitted_steps).items():
         try:
             directory = run_directory.get_node_directory(name)
             asyncio.run(transfer_blobs(run_directory, blob_ids, sources, directory))
@@ -109,11 +114,12 @@ def _restore_files(
     is_paused |= bool(exclusions.list_warnings())
     decisions = list_missing_evictions(state, exclusions.invitations, exclusions.evicted_keys)
     unused_ids = sorted(exclusions.invitations.keys() - state.used_invitation_ids)
-    verifiers = _extend_members(backup, state, run_directory, verifier_names)
+    verifiers = () if members == recorded else select_members(cluster, members).verifiers
     restore = Restore(manifest.unix_time, run_directory.read_copy_id())
     records = [
-        restore,
+        # `Restore` keeps exactly the checkpoints that are pinned at that point.
         *(CheckpointPin(step, is_pinned=False) for step in manifest.omitted_steps),
+        restore,
         *([Pause(True)] if is_paused else []),
         *(Eviction((decision,)) for decision in decisions),
         *map(Revocation, split_invitation_ids(unused_ids)),
@@ -128,32 +134,33 @@ def _restore_files(
     for name in verifier_names:
         write_ledger(run_directory.get_node_directory(name), _extend_ledger(backup, state, records))
     counts = len(decisions), len(unused_ids)
+    names = list(get_verifier_addresses(select_members(cluster, members)))
     return RestoreResult(
-        manifest, is_paused or state.is_paused, *counts, exclusions.list_warnings()
+        manifest, is_paused or state.is_paused, *counts, names, exclusions.list_warnings()
     )
 
 
-def _extend_members(
-    backup: Path, state: LedgerState, run_directory: RunDirectory, verifier_names: list[str]
+def _select_members(
+    recorded: tuple[str, ...],
+    latest: LedgerState,
+    run_directory: RunDirectory,
+    verifier_names: list[str],
 ) -> tuple[str, ...]:
-    """Return `Restore.verifiers`.
-
-    The other nodes' run files may lack an added verifier, and the backup may have a removed one.
-    """
+    """Return the verifiers that the lost history had accepted. `recorded` are the backup's."""
     cluster = run_directory.read_config().cluster
+    # The restored verifier must be a member, because nothing else has the ledger.
     count = 1 + min(map(get_verifier_index, verifier_names))
-    members = state.verifiers or RunDirectory(backup).read_config().cluster.verifiers
-    verifiers = (
-        merge_members(cluster.verifiers[:count], members) if count > len(members) else members
+    stored = read_members(run_directory)
+    stored = (*stored, *cluster.verifiers[len(stored) : count])
+    members = apply_member_changes(
+        cluster, Membership(latest.verifiers, latest.topology), recorded, stored
     )
-    verifiers = remove_verifiers(verifiers, list_removed_verifiers(cluster.verifiers))
-    if not (remaining := get_verifier_addresses(replace(cluster, verifiers=verifiers)).keys()) & {
-        *verifier_names
-    }:
+    remaining = get_verifier_addresses(select_members(cluster, members))
+    if remaining.keys().isdisjoint(verifier_names):
         raise DeploymentError(
             f"{verifier_names[0]} was removed from the run. Restore into {' or '.join(remaining)}."
         )
-    return () if verifiers == members else verifiers
+    return members
 
 
 def _collect_exclusions(

@@ -30,6 +30,7 @@ class SurvivingExclusions:
     def __init__(self, backup_state: LedgerState, copy_id: str) -> None:
         self._state = backup_state
         self._copy_ids = {backup_state.copy_id, copy_id}
+        self._copy_id = copy_id
         self._evicted_ids: set[int] = set()
         self._unknown_workers: dict[int, str] = {}
         self._ignored_ids: dict[Path, set[str]] = {}
@@ -38,6 +39,8 @@ class SurvivingExclusions:
         self.evicted_keys: set[bytes] = set()
         self.last_history_id = 0
         """The highest `LedgerState.history_id` in the sources."""
+        self.latest_state = backup_state
+        """Of the backup, or of a later ledger of the run that is restored."""
 
     def list_warnings(self) -> list[str]:
         known_ids = self.invitations.keys() | get_exclusions(self._state).invitations
@@ -105,6 +108,8 @@ class SurvivingExclusions:
         if state.run_id == self._state.run_id:
             self._evicted_ids.update(state.evictions)
             self.last_history_id = max(self.last_history_id, state.history_id)
+            if state.copy_id == self._copy_id:
+                self.latest_state = max(self.latest_state, state, key=_rank_state)
         return get_exclusions(state)
 
     def _read_ledger(self, path: Path) -> Exclusions:
@@ -176,6 +181,11 @@ class SurvivingExclusions:
             yield
         except (DeploymentError, OSError, StorageError, msgspec.ValidationError) as error:
             self._errors.append(f"{source} may have further evictions or revocations: {error}")
+
+
+def _rank_state(state: LedgerState) -> tuple[int, int]:
+    """The epochs of a restored run exceed those of each earlier history."""
+    return state.epoch, state.length
 
 
 def _apply_entries(state: LedgerState, entries: Iterable[Entry]) -> None:

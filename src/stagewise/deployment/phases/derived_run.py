@@ -16,6 +16,7 @@ from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.phases.lineage import Lineage
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.settings import SettingValues, group_sections
+from stagewise.transport.peers import select_members
 
 CHANGEABLE_KEY_PREFIXES = ("model.vocabulary_size", "model.rotary_")
 """The keys of a checkpoint's shape that the export can change."""
@@ -51,6 +52,7 @@ def export_initial_weights(
         model.export(checkpoint, tokenizer=tokenizer, shape_changes=changes)
     state = read_current_state(source, allows_outdated)
     config = state.resolve_config(source.read_config())
+    config = replace(config, cluster=select_members(config.cluster, state.verifiers))
     config = replace_history(restore_quorum(source, config), ())
     # Another `model.sequence_length` would otherwise cut the same text into other segments.
     split_length = config.data.split_length or config.model.sequence_length + 1

@@ -1,0 +1,99 @@
+"""The verifiers that the ledger has accepted, for commands that cannot read the ledger.
+
+`cluster.verifiers` in a run file is only a request, which `configure` may not have made yet, or the
+leader may have refused. Once the two differ, `MEMBERS_FILE_NAME` has the accepted ones.
+"""
+
+import contextlib
+from typing import Literal
+
+import msgspec
+
+from stagewise.config import ClusterConfig
+from stagewise.deployment.control import (
+    STATUS_TIMEOUT_SECONDS,
+    NoLeaderError,
+    request_change,
+    request_leader_state,
+)
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
+from stagewise.files import write_json
+from stagewise.protocol.status import AddVerifiers, VerifiersAdded
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.quorum import Quorum
+from stagewise.transport.peers import get_node_addresses, list_removed_verifiers, select_members
+
+MEMBERS_FILE_NAME = "members.json"
+
+
+class _MembersFile(msgspec.Struct, frozen=True):
+    verifiers: tuple[str, ...]
+    format_version: Literal[1] = 1
+
+
+def read_members(run_directory: RunDirectory) -> tuple[str, ...]:
+    """Return the stored `Epoch.verifiers`, or else those of the last provisioned run file."""
+    path = run_directory.path / MEMBERS_FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_MembersFile).verifiers
+    except FileNotFoundError:
+        bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+        source = bundle if bundle.run_file.exists() else run_directory
+        return source.read_config().cluster.verifiers
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise DeploymentError(
+            f"{path} is damaged: {error}. Copy it from a bundle, or delete it to use the verifiers "
+            "of the run file."
+        ) from error
+
+
+def store_members(run_directory: RunDirectory, members: tuple[str, ...]) -> None:
+    """Write `members` to the directory of `init`, and to each of its bundles."""
+    if run_directory.bundles_directory.exists() and members != read_members(run_directory):
+        _write_members(run_directory, members, run_directory.read_config().cluster)
+
+
+def preserve_members(run_directory: RunDirectory, requested: ClusterConfig) -> None:
+    """Call it before `requested` replaces the run files, and before new bundles are written."""
+    if run_directory.new_run_marker.exists() or not run_directory.list_credential_names():
+        return  # The first epoch takes the verifiers of the run file.
+    if not run_directory.run_file.exists():
+        return
+    members = read_members(run_directory)[: len(requested.verifiers)]  # Only pending ones can go.
+    if members != requested.verifiers or (run_directory.path / MEMBERS_FILE_NAME).exists():
+        _write_members(run_directory, members, requested)
+
+
+def request_members(run_directory: RunDirectory) -> tuple[str, ...]:
+    """Like `read_members`, but a leader decides the removals of the run file, if one answers."""
+    if list_removed_verifiers(run_directory.read_config().cluster.verifiers):
+        with contextlib.suppress(NoLeaderError):
+            state = request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS)
+            return (*state.verifiers, *read_members(run_directory)[len(state.verifiers) :])
+    return read_members(run_directory)
+
+
+def repeat_additions(run_directory: RunDirectory, state: LedgerState) -> tuple[str, ...]:
+    """Add the verifiers that a restore into an outdated bundle has lost. Return their names.
+
+    A leader also adds the verifiers of its own run file, which no command records. So a run on one
+    machine needs all that `run_directory` requests.
+    """
+    cluster = run_directory.read_config().cluster
+    verifiers = cluster.verifiers
+    if Quorum(select_members(cluster, state.verifiers), state.topology.locations).spans_machines:
+        verifiers = verifiers[: len(read_members(run_directory))]
+    if not state.is_restored or len(verifiers) <= len(state.verifiers):
+        return ()
+    return request_change(run_directory, AddVerifiers(verifiers), VerifiersAdded).names
+
+
+def _write_members(
+    run_directory: RunDirectory, members: tuple[str, ...], cluster: ClusterConfig
+) -> None:
+    """The operator's copy comes last, so that a repetition completes an interrupted call."""
+    names = {path.parent.name for path in run_directory.bundles_directory.glob("*/run.toml")}
+    bundles = map(run_directory.get_bundle, sorted(names.union(get_node_addresses(cluster))))
+    for directory in (*bundles, run_directory):
+        write_json(directory.path / MEMBERS_FILE_NAME, _MembersFile(members))
