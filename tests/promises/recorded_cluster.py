@@ -7,8 +7,10 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import numpy as np
 import torch
 from msgspec.structs import asdict
+from torch import Tensor
 
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.config import CompressionConfig
@@ -20,6 +22,7 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.attackers import read_attack_plan
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.model.initialization import create_initial_weights
+from stagewise.model.labels import compute_loss_divisor
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import EvictWorker, RunStatus, SetPaused, WorkerStatus
@@ -41,6 +44,7 @@ from tests.cluster import create_config
 from tests.promises.instrumentation import (
     POLL_SECONDS,
     get_breakpoint_file,
+    get_gradient_file,
     get_reached_file,
     get_routes_file,
 )
@@ -48,6 +52,8 @@ from tests.promises.proxy import ProxyNetwork
 
 TIMEOUT_SECONDS = 300.0
 UNLIMITED_STEP_COUNT = 10**6
+MAX_ROUNDING_ERROR = 2e-3
+"""Of one value of a gradient, relative to the RMS of its row."""
 SMALL_MODEL = ("model.hidden_size=32", "model.intermediate_size=64", "monitoring.dashboard=false")
 OVERLAP = ("training.max_steps_in_flight=4", "training.overlap_ramp_steps=0", "optimizer.name=muon")
 DEFAULT_COMPRESSION = tuple(
@@ -199,32 +205,34 @@ def check_single_process_equivalence(cluster: LocalCluster, history: History) ->
     config, steps = cluster.config, history.timeline.steps
     trainer, losses = SingleProcessTrainer(config), []
     layouts = [create_layout(config.model, index) for index in range(config.model.stage_count)]
-    masks = [torch.zeros_like(flat, dtype=torch.bool) for flat in trainer.weights]
     for step in steps:
-        batch = history.get_samples(list(step.samples.values()))
-        losses.append(trainer.run_step(batch, step.commit.staleness))
-        for layout, mask, (_, second_moment) in zip(layouts, masks, trainer.moments, strict=True):
-            mark_ill_conditioned_weights(layout, config.optimizer.name, second_moment, mask)
+        attempt, batch = step.commit.attempt, history.get_samples(list(step.samples.values()))
+        loss, gradients = trainer.compute_gradients(batch, step.commit.staleness)
+        for index, (expected, placement) in enumerate(zip(gradients, step.placements, strict=True)):
+            [event] = history.sums[attempt, index, placement.owner]
+            gradient_sum = np.load(get_gradient_file(cluster.run_directory, event))
+            gradient = torch.from_numpy(gradient_sum) / compute_loss_divisor(batch[:, 1:])
+            error = gradient.dist(expected) / expected.norm()
+            assert error < 1e-3, f"the gradient of stage {index} in {attempt} has error {error}"
+            copy_rounding_errors(layouts[index], gradient, expected)
+        trainer.apply_gradients(gradients)
+        losses.append(loss)
     torch.testing.assert_close([step.commit.loss for step in steps], losses, rtol=1e-5, atol=0)
     with open_committed_model(cluster.run_directory) as model:
         assert model.step == len(steps)
-        for index, (expected, mask) in enumerate(zip(trainer.weights, masks, strict=True)):
+        for index, expected in enumerate(trainer.weights):
             change = expected - create_initial_weights(layouts[index], config.training.seed)
-            errors = (model.load_stage_weights(index) - expected) / change.norm()
-            error = errors[~mask].norm()
-            assert error < 1e-3, f"the weight change of stage {index} has relative error {error}"
-            assert mask.float().mean() < 0.01 and errors[mask].norm() < 0.03
+            error = (model.load_stage_weights(index) - expected).norm() / change.norm()
+            assert error < 3e-4, f"the weight change of stage {index} has relative error {error}"
 
 
-def mark_ill_conditioned_weights(
-    layout: StageLayout, optimizer_name: str, second_moment: torch.Tensor, mask: torch.Tensor
-) -> None:
-    """Set `mask` where AdamW divides by a gradient that is near the rounding error of its row.
+def copy_rounding_errors(layout: StageLayout, source: Tensor, target: Tensor) -> None:
+    """Move each value of `target` toward `source`, by at most `MAX_ROUNDING_ERROR`.
 
-    Its first direction is the gradient's sign, in which the workers' 15-bit products and float32
-    then differ. See journal/equivalence-test.md.
+    AdamW's first direction is the gradient's sign. Near zero, the workers' 15-bit products and
+    float32 can differ in it. See journal/equivalence-test.md.
     """
-    masks = layout.split(mask)
-    for name, squares in layout.split(second_moment).items():
-        if optimizer_name != "muon" or not name.endswith("_proj.weight"):
-            masks[name] |= (squares > 0) & (squares < 0.005**2 * squares.mean(-1, keepdim=True))
+    sources = layout.split(source)
+    for name, values in layout.split(target).items():
+        limit = MAX_ROUNDING_ERROR * values.square().mean(-1, keepdim=True).sqrt()
+        values.copy_(sources[name].clamp(values - limit, values + limit))

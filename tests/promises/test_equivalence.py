@@ -1,9 +1,13 @@
 """P1: the committed weights are those of one process that trains on the committed samples."""
 
 import pytest
+from msgspec.structs import replace
 
+from stagewise.model.executor import StageExecutor
+from stagewise.training import state
 from tests.cluster import invoke_command
 from tests.data.corpora import write_chat_token_file
+from tests.promises.instrumentation import instrument_node
 from tests.promises.recorded_cluster import (
     RecordedCluster,
     check_history,
@@ -97,3 +101,39 @@ def test_share_of_a_worker_that_dies_before_its_upload_is_redone(tmp_path):
         if name in names
     ), "no commit holds a hand-off of a worker that died before its upload"
     check_single_process_equivalence(cluster, history)
+
+
+def multiply_epsilon(run_directory, spec):
+    compute_scalars = state.compute_scalars
+
+    def compute_wrong_scalars(*arguments):
+        scalars = compute_scalars(*arguments)
+        return replace(scalars, epsilon=10 * scalars.epsilon)
+
+    state.compute_scalars = compute_wrong_scalars
+    instrument_node(run_directory, spec)
+
+
+def flush_small_gradients(run_directory, spec):
+    """All workers agree on it, and it hardly changes the gradient's norm."""
+    compute = StageExecutor.compute_weight_gradient
+
+    def compute_and_change(executor, *arguments):
+        gradient = compute(executor, *arguments)
+        if (rows := executor.layout.split(gradient).get("model.embed_tokens.weight")) is not None:
+            rows[rows.square() < 0.005**2 * rows.square().mean(-1, keepdim=True)] = 0
+        return gradient
+
+    StageExecutor.compute_weight_gradient = compute_and_change
+    instrument_node(run_directory, spec)
+
+
+@pytest.mark.parametrize("plant_bug", [multiply_epsilon, flush_small_gradients])
+def test_planted_bug_is_caught(tmp_path, plant_bug):
+    cluster = RecordedCluster(tmp_path, steps=8, stage_count=2)
+    cluster.node_hook = f"{__name__}:{plant_bug.__name__}"
+    with cluster:
+        cluster.wait_until_finished()
+    history = check_history(cluster)
+    with pytest.raises(AssertionError, match="the weight change of stage"):
+        check_single_process_equivalence(cluster, history)

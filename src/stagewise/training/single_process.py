@@ -42,6 +42,12 @@ class SingleProcessTrainer:
 
         The gradient is that of the predicted weights of `staleness` steps ago.
         """
+        loss, gradients = self.compute_gradients(batch, staleness)
+        self.apply_gradients(gradients)
+        return loss
+
+    def compute_gradients(self, batch: np.ndarray, staleness: int) -> tuple[float, list[Tensor]]:
+        """Return the mean loss of `batch`, and its flat gradient at each stage."""
         replicas = [flat.detach().requires_grad_() for flat in self._replicas[staleness]]
         samples, mean_loss = torch.tensor(batch, dtype=torch.int64), 0.0
         for part in samples.split(max(ACCUMULATION_TOKENS // samples.shape[1], 1)):
@@ -49,16 +55,21 @@ class SingleProcessTrainer:
             loss = token_losses.mean(1).sum() / compute_loss_divisor(batch[:, 1:])
             loss.backward()
             mean_loss += loss.item()
-        torch.nn.utils.clip_grad_norm_(replicas, self._config.optimizer.max_gradient_norm)
+        return mean_loss, [flat.grad for flat in replicas if flat.grad is not None]
+
+    def apply_gradients(self, gradients: Sequence[Tensor]) -> None:
+        """Clip `gradients` in place, and run one step of the optimizer."""
+        parameters = [flat.detach() for flat in self.weights]
+        for flat, gradient in zip(parameters, gradients, strict=True):
+            flat.grad = gradient
+        torch.nn.utils.clip_grad_norm_(parameters, self._config.optimizer.max_gradient_norm)
         self._replicas.appendleft(
-            [self._update_stage(index, flat.grad) for index, flat in enumerate(replicas)]
+            [self._update_stage(index, gradient) for index, gradient in enumerate(gradients)]
         )
         self.step_count += 1
-        return mean_loss
 
-    def _update_stage(self, stage_index: int, gradient: Tensor | None) -> Tensor:
+    def _update_stage(self, stage_index: int, gradient: Tensor) -> Tensor:
         """Update the weights in place, and return their prediction."""
-        assert gradient is not None
         layout, weights = self._layouts[stage_index], self.weights[stage_index]
         previous_weights, tensors = weights.clone(), (weights, *self.moments[stage_index])
         run_reference_step(layout, self._config, self.step_count, gradient, tensors)
