@@ -1,26 +1,28 @@
-"""Applies a tokenizer's chat template, and flags every token that is not the assistant's.
+"""Tokenizes conversations, and flags every token that is not the assistant's."""
 
-A template may rewrite earlier turns, as Qwen3's drops their reasoning, so a turn's prompt need not
-be a prefix of the whole text. Turns are therefore located by counting the tokens that end them.
-"""
-
-import os
+import bisect
+import json
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 import tokenizers
 
+from stagewise.data.chat_markers import TEXT_ESCAPE
+from stagewise.data.chat_replies import (
+    ESCAPE,
+    RenderedConversation,
+    probe_turn_format,
+    render_conversation,
+)
+from stagewise.data.chat_template import ChatTemplate, TemplateError
 from stagewise.data.conversations import Conversation
 from stagewise.data.errors import DataError
 from stagewise.data.tokenizer import EncodedBatch, HuggingFaceTokenizer, Tokenizer
 from stagewise.model.labels import UNCOUNTED_FLAG
 
 TOKEN_TYPE = np.dtype("<i4")
-ESCAPE = "\ufdd0\ufdef"
-"""Unicode noncharacters. Inside a special token's text, they prevent its match."""
-PROBE_REPLY = "stagewise"
 
 
 class ChatEncoder:
@@ -28,85 +30,106 @@ class ChatEncoder:
 
     def __init__(self, tokenizer: Tokenizer) -> None:
         if not isinstance(tokenizer, HuggingFaceTokenizer) or not (
-            (template := tokenizer.load_with_transformers()).chat_template
+            (original := tokenizer.load_with_transformers()).chat_template
         ):
             raise DataError(
                 f"the tokenizer {tokenizer.name} has no chat template. Give --tokenizer an "
                 "instruction-tuned model, or a directory with a chat_template.jinja."
             )
-        self._template, self._encoder = template, tokenizer.copy_definition()
+        self._encoder = tokenizer.copy_definition()
+        self._encoder.post_processor = None  # It would trim the offsets.
         normalizers = [tokenizers.normalizers.Replace(ESCAPE, ""), self._encoder.normalizer]
         self._encoder.normalizer = tokenizers.normalizers.Sequence(
             [item for item in normalizers if item is not None]
         )
-        added = self._encoder.get_added_tokens_decoder().values()
-        texts = sorted((token.content for token in added if token.special), key=len, reverse=True)
+        self._literal_encoder = _disable_special_normalization(self._encoder)
+        added = self._encoder.get_added_tokens_decoder()
+        special_ids = {token.content: key for key, token in added.items() if token.special}
+        texts = sorted(special_ids, key=len, reverse=True)
         self._special_pattern = re.compile("|".join(map(re.escape, texts)) or "(?!)")
         self._escapes_messages = not tokenizer.parses_special_tokens
-        messages = [{"role": "user", "content": "a"}, {"role": "assistant", "content": PROBE_REPLY}]
-        text = self._render_text(Conversation(messages, None, 0, tokenizer.name), len(messages))
-        if (match := self._special_pattern.search(text.partition(PROBE_REPLY)[2])) is None:
-            raise DataError(
-                f"the chat template of {tokenizer.name} ends no reply with a special token, so the "
-                "model could not learn to stop. Add one in chat_template.jinja."
-            )
-        self._end_token = match[0]
-        self.end_token_id: int = self._encoder.token_to_id(self._end_token)
+        self._template = ChatTemplate(original)
+        try:
+            self._turn_format = probe_turn_format(self._template, self._special_pattern)
+        except TemplateError as error:
+            raise DataError(f"{tokenizer.name}: {error}") from error
+        self.end_token_id: int = special_ids[self._turn_format.end_tokens[0]]
+        self._is_special = np.zeros(tokenizer.vocabulary_size, bool)
+        self._is_special[list(special_ids.values())] = True
+        self._special_ids = special_ids
+        # The model emits its unknown token for ordinary text.
+        model = json.loads(self._encoder.to_str())["model"]
+        unknown_id = model.get("unk_id", special_ids.get(model.get("unk_token")))
+        if unknown_id is not None:
+            self._is_special[unknown_id] = False
 
     def encode_conversations(self, conversations: Sequence[Conversation]) -> EncodedBatch:
-        if self._escapes_messages:
-            conversations = [
-                item._replace(
-                    messages=self._escape_special_tokens(item.messages),
-                    tools=self._escape_special_tokens(item.tools),
-                )
-                for item in conversations
-            ]
-        texts = [self._render_text(item, len(item.messages)) for item in conversations]
-        encodings, parts = self._encoder.encode_batch(texts, add_special_tokens=False), []
-        for conversation, text, encoding in zip(conversations, texts, encodings, strict=True):
-            is_reply = np.zeros(len(text) + 1, bool)
-            for start, stop in self._find_replies(conversation, text):
-                is_reply[start + 1 : stop + 1] = True
-            is_counted = is_reply[[stop for _, stop in encoding.offsets]]
-            parts.append(np.array(encoding.ids) | ~is_counted * UNCOUNTED_FLAG)
-        return EncodedBatch(np.concatenate(parts).astype(TOKEN_TYPE), list(map(len, parts)))
-
-    def _find_replies(self, conversation: Conversation, text: str) -> Iterator[tuple[int, int]]:
-        """Yield the range of characters from each generation prompt through the next end token."""
-        ends = [0, *(match.end() for match in re.finditer(re.escape(self._end_token), text))]
-        for index, message in enumerate(conversation.messages):
-            if message["role"] != "assistant" or message.get("weight") == 0 or index == 0:
-                continue
-            *turns, header = self._render_text(conversation, index).split(self._end_token)
-            if len(turns) + 1 >= len(ends):
-                raise DataError(
-                    f"{conversation.location}: the chat template does not end message "
-                    f"{index + 1} with {self._end_token}"
-                )
-            start, stop = ends[len(turns) : len(turns) + 2]
-            prompt = os.path.commonprefix([header, text[start:stop]])  # noqa: RUF071
-            yield start + len(prompt), stop
-
-    def _render_text(self, conversation: Conversation, message_count: int) -> str:
-        """A part of a conversation ends with the prompt of the next reply."""
-        try:
-            return self._template.apply_chat_template(
-                conversation.messages[:message_count],
-                tools=conversation.tools,
-                add_generation_prompt=message_count < len(conversation.messages),
-                tokenize=False,
+        documents = list(map(self._render_conversation, conversations))
+        texts = [document.text for document in documents]
+        encodings = self._encoder.encode_batch(texts, add_special_tokens=False)
+        parts = [
+            self._flag_tokens(conversation, document, encoding)
+            for conversation, document, encoding in zip(
+                conversations, documents, encodings, strict=True
             )
-        except Exception as error:  # A template can raise any type.
-            raise DataError(f"{conversation.location}: the chat template fails: {error}") from error
+        ]
+        return EncodedBatch(np.concatenate(parts), list(map(len, parts)))
+
+    def _render_conversation(self, conversation: Conversation) -> RenderedConversation:
+        messages, tools = conversation.messages, conversation.tools
+        if self._escapes_messages:
+            messages, tools = self._escape_special_tokens([messages, tools])
+        try:
+            return render_conversation(self._template, self._turn_format, messages, tools)
+        except TemplateError as error:
+            raise DataError(f"{conversation.location}: {error}") from error
+
+    def _flag_tokens(
+        self, conversation: Conversation, document: RenderedConversation, encoding: Any
+    ) -> np.ndarray:
+        """A token counts if it overlaps a reply."""
+        token_ids = np.array(encoding.ids, TOKEN_TYPE)
+        if not self._has_literal_special_tokens(token_ids, document.text):
+            encoding = self._literal_encoder.encode(document.text, add_special_tokens=False)
+            token_ids = np.array(encoding.ids, TOKEN_TYPE)
+            if not self._has_literal_special_tokens(token_ids, document.text):
+                raise DataError(
+                    f"{conversation.location}: the tokenizer gives other special tokens than those "
+                    "of the chat template. Remove their text from the messages."
+                )
+        tokens, offsets = token_ids | UNCOUNTED_FLAG, encoding.offsets
+        for start, stop in document.reply_ranges:
+            first = bisect.bisect_right(offsets, start, key=lambda offset: offset[1])
+            last = bisect.bisect_left(offsets, stop, key=lambda offset: offset[0])
+            # A special token of the prompt with `rstrip` includes the reply's leading white space.
+            if self._is_special[token_ids[first]]:
+                first += document.text[start : offsets[first][1]].isspace()
+            tokens[first:last] = token_ids[first:last]
+        return tokens
+
+    def _has_literal_special_tokens(self, token_ids: np.ndarray, text: str) -> bool:
+        expected = (self._special_ids[match] for match in self._special_pattern.findall(text))
+        actual = token_ids[self._is_special[token_ids]].tolist()
+        return actual == [token_id for token_id in expected if self._is_special[token_id]]
 
     def _escape_special_tokens(self, value: Any) -> Any:
         """Keep the special tokens in all strings of `value` from ending or starting a turn."""
         if isinstance(value, str):
-            return self._special_pattern.sub(lambda match: ESCAPE.join(match[0]), value)
+            return self._special_pattern.sub(lambda match: TEXT_ESCAPE.join(match[0]), value)
         if isinstance(value, dict):
             return {
                 self._escape_special_tokens(key): self._escape_special_tokens(item)
                 for key, item in value.items()
             }
         return list(map(self._escape_special_tokens, value)) if isinstance(value, list) else value
+
+
+def _disable_special_normalization(encoder: Any) -> Any:
+    """Return an encoder that matches special tokens before the normalizer removes `ESCAPE`."""
+    added = encoder.get_added_tokens_decoder().values()
+    if not any(token.special and token.normalized for token in added):
+        return encoder
+    definition = json.loads(encoder.to_str())
+    for token in definition["added_tokens"]:
+        token["normalized"] &= not token["special"]
+    return tokenizers.Tokenizer.from_str(json.dumps(definition))
