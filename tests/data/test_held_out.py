@@ -1,17 +1,26 @@
 """No change of the data puts trained text into the held-out loss, in any file format."""
 
+import itertools
 import json
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from stagewise.data import content_hash, segments
+from stagewise.data import content_hash, fingerprint, near_duplicates, segments
+from stagewise.data.documents import ReadOptions
 from stagewise.data.errors import NoHeldOutDataError
+from stagewise.data.preparation import prepare_token_file
 from stagewise.data.sampler import Sampler
+from stagewise.data.tokenizer import load_tokenizer
 from stagewise.deployment.configuration.config_warnings import find_config_warnings
 from stagewise.protocol.records import Rollback
-from tests.data.corpora import create_config, write_megatron_file, write_nanogpt_file
+from tests.data.corpora import (
+    create_config,
+    write_megatron_file,
+    write_nanogpt_file,
+    write_tokenizer,
+)
 from tests.data.revisions import Run, list_ngrams, read_held_out_part, read_training_pass
 
 
@@ -137,10 +146,107 @@ def test_copies_of_a_document_in_any_source_are_on_one_side(tmp_path):
     assert run.count_trained_held_out_ngrams(sampler) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each copy has its own key")
 def test_near_duplicates_are_not_held_out(tmp_path):
     config = create_config(write_corpus(tmp_path, [*OLD, *REWRITES["titled"](OLD)]))
     assert (run := Run()).count_trained_held_out_ngrams(run.train_revision(config)) == 0
+
+
+def replace_every_nth_token(documents, interval):
+    return [np.where(np.arange(len(item)) % interval == 7, 1001, item) for item in documents]
+
+
+@pytest.mark.parametrize("is_sampled", [False, True])
+@pytest.mark.parametrize("is_separate_source", [False, True])
+def test_only_the_edited_copies_leave_the_held_out_part(
+    tmp_path, monkeypatch, is_separate_source, is_sampled
+):
+    if is_sampled:
+        monkeypatch.setattr(near_duplicates, "MAX_COMPLETE_TOKEN_COUNT", 0)
+    copied, unique = np.split(np.random.default_rng(0).integers(1, 1000, (600, 500)), 2)
+    edited = replace_every_nth_token(copied, 30)
+    corpora = [[*copied, *unique], edited] if is_separate_source else [[*copied, *unique, *edited]]
+    paths = [write_corpus(tmp_path, documents) for documents in corpora]
+    sampler = Sampler(create_config(*paths, sequence_length=128))
+    assert list_ngrams(read_held_out_part(sampler)).isdisjoint(list_ngrams([*copied, *edited]))
+    expected = Sampler(create_config(write_corpus(tmp_path, unique), sequence_length=128))
+    assert sampler.count_validation_samples(10**6) == expected.count_validation_samples(10**6)
+
+
+@pytest.mark.parametrize("max_summary_count", [4096, 4])
+def test_near_duplicates_in_a_removed_source_are_remembered(
+    tmp_path, monkeypatch, max_summary_count
+):
+    for name in ("PASSAGE_SAMPLE_SIZE", "MIN_SUMMARY_HASH_COUNT"):
+        monkeypatch.setattr(fingerprint, name, max_summary_count)
+    kept, removed = np.split(np.random.default_rng(0).integers(1, 1000, (4000, 20)), [3500])
+    removed[:, 1:] = kept[:500, :-1]
+    run, paths = Run(), [write_corpus(tmp_path, documents) for documents in (kept, removed)]
+    run.train_revision(create_config(*paths))
+    held_out = read_held_out_part(run.train_revision(create_config(paths[0])))
+    assert list_ngrams(held_out).isdisjoint(list_ngrams(removed))
+
+
+@pytest.mark.parametrize("document_length", [3, 30])
+def test_small_source_holds_out_no_document_on_which_another_trains(tmp_path, document_length):
+    documents = np.random.default_rng(0).integers(1, 1000, (5000, document_length))
+    paths = write_corpus(tmp_path, documents), write_corpus(tmp_path, documents[:12])
+    sampler = Sampler(create_config(*paths, validation_fraction=0.01))
+    (warning,) = sampler.list_warnings()
+    assert f"omits {paths[1]}, because the training data has copies" in warning
+
+
+def test_new_source_holds_out_no_document_on_which_a_lower_fraction_trains(tmp_path):
+    run, old = Run(), write_corpus(tmp_path, OLD)
+    run.train_revision(create_config(old))
+    new = write_corpus(tmp_path, [*create_documents(5, count=2000), *OLD[:40]])
+    sampler = run.train_revision(create_config(old, new, validation_fraction=0.5))
+    assert not sampler.list_warnings()
+    assert list_ngrams(read_held_out_part(sampler)).isdisjoint(run.trained_ngrams)
+
+
+@pytest.mark.parametrize("first_fraction", [0, 0.05])
+def test_shuffled_short_documents_keep_the_earlier_fraction(tmp_path, first_fraction):
+    generator, run = np.random.default_rng(0), Run()
+    documents = generator.integers(1, 1000, (3000, 12))
+    path = write_corpus(tmp_path, documents)
+    run.train_revision(create_config(path, validation_fraction=first_fraction))
+    path = write_corpus(tmp_path, generator.permutation(documents))
+    earlier_ngrams = run.trained_ngrams & list_ngrams(documents)
+    sampler = run.train_revision(create_config(path, validation_fraction=0.3))
+    assert sampler.has_held_out_samples == bool(first_fraction)
+    assert not first_fraction or earlier_ngrams.isdisjoint(list_ngrams(read_held_out_part(sampler)))
+
+
+def write_text_corpus(directory, seed, added_words=()):
+    """Every document begins with `<a>`. Equal seeds give the same text."""
+    directory.mkdir()
+    tokenizer = write_tokenizer(directory)
+    tokenizer.add_tokens(list(added_words))
+    tokenizer.save(str(directory / "tokenizer.json"))
+    words = ["".join(item) for item in itertools.product("qwxz", repeat=4)]
+    documents = np.random.default_rng(seed).choice(words, (400, 40))
+    rows = (json.dumps({"text": "<a> " + " ".join(item)}) for item in documents)
+    (text_file := directory / "text.jsonl").write_text("\n".join(rows))
+    path = directory / "text.bin"
+    prepare_token_file([text_file], ReadOptions(), load_tokenizer(str(directory)), path)
+    return create_config(path, sequence_length=64)
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_text_with_other_added_words_has_no_held_out_loss(tmp_path, is_reversed):
+    word_lists = [(), (" qq", " ww", " xx", " zz", " qw", " wq", " xz", " zx")]
+    run = Run(64)
+    for index, words in enumerate(word_lists[::-1] if is_reversed else word_lists):
+        sampler = run.train_revision(write_text_corpus(tmp_path / str(index), 0, words))
+    assert not sampler.has_held_out_samples
+    assert "earlier" in sampler.list_warnings()[0]
+
+
+@pytest.mark.parametrize("seed", [0, 1], ids=["same_text", "other_text"])
+def test_text_with_a_rare_added_word_is_still_compared(tmp_path, seed):
+    (run := Run(64)).train_revision(write_text_corpus(tmp_path / "first", 0))
+    sampler = run.train_revision(write_text_corpus(tmp_path / "second", seed, ["<a>"]))
+    assert sampler.has_held_out_samples == bool(seed)
 
 
 @pytest.mark.parametrize("has_duplicates", [False, True])
@@ -148,7 +254,7 @@ def test_init_warns_of_near_duplicates(tmp_path, has_duplicates):
     documents = [*OLD, *REWRITES["titled"](OLD if has_duplicates else NEW)]
     config = create_config(write_corpus(tmp_path, documents), sequence_length=64)
     warnings = " ".join(find_config_warnings(config, Sampler(config)))
-    assert ("also occur in its training part" in warnings) == has_duplicates
+    assert ("has near-duplicates" in warnings) == has_duplicates
 
 
 def test_documents_with_a_common_prefix_are_split_independently(tmp_path):

@@ -24,10 +24,10 @@ from tests.cluster import (
     run_command,
     start_cluster,
 )
-from tests.data.corpora import write_tokenizer
+from tests.data.corpora import DOCUMENTS, write_tokenizer
 from tests.data.revisions import open_run_sampler, read_held_out_part, read_training_pass
 
-TEXT = "The first document has two paragraphs. " * 50
+TEXT = " ".join(random.Random(0).choices("".join(DOCUMENTS).split(), k=300))
 TEMPLATES = {"default": "chat", "tool_use": "tools"}
 
 

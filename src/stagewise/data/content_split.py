@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stagewise.data.segments import compute_key_limit, scan_shards
+from stagewise.data.segments import compute_key_limit, scan_shards, select_distinct_segments
 from stagewise.data.sources import Shard
 from stagewise.data.windows import Windows
 
@@ -70,8 +70,3 @@ class ContentSplit:
     def _scan_source(self, fraction: float) -> None:
         self._scanned_fraction = fraction
         self.scan = scan_shards(self._shards, self._min_length, compute_key_limit(fraction))
-
-
-def select_distinct_segments(segments: np.ndarray) -> np.ndarray:
-    """Returns one segment for each key, in the order of the keys."""
-    return segments[np.unique(segments["key"], return_index=True)[1]]

@@ -21,7 +21,7 @@ from stagewise.data.history import extend_periods, list_trained_mixtures
 from stagewise.data.mixture import Mixture
 from stagewise.data.periods import MixtureHistory
 from stagewise.data.permutation import permute_indices
-from stagewise.data.source_splitter import SourceSplitter
+from stagewise.data.source_splitter import create_splitters
 from stagewise.data.sources import TextTokenFiles, open_sources
 from stagewise.data.windows import Windows
 from stagewise.model.labels import DOCUMENT_START_FLAG, UNCOUNTED_FLAG
@@ -43,7 +43,7 @@ class Sampler:
         self._config = config
         self.text_token_files = text_token_files or {}
         self.sources = open_sources(config, self.text_token_files)
-        self._splitters = [SourceSplitter(source, config) for source in self.sources]
+        self._splitters = create_splitters(self.sources, config)
         self.version = replace(
             compute_data_version(config, self._splitters),
             inherited_mixtures=tuple(inherited_mixtures),
@@ -58,10 +58,13 @@ class Sampler:
         self._history, current = MixtureHistory(periods), periods[-1].summaries
         trained = list_trained_mixtures(periods, periods[-1].first_step)
         held_out, causes = {}, {}
-        for index, clean in enumerate(find_clean_keys(current, trained, self.sources)):
+        pairs = list(zip(self._splitters, (item.split for item in current), strict=True))
+        trained_keys = np.concatenate([item.list_trained_keys(split) for item, split in pairs])
+        texts = [splitter.held_out_text for splitter in self._splitters]
+        for index, clean in enumerate(find_clean_keys(current, trained, texts)):
+            splitter, split = pairs[index]
             try:
-                windows = self._splitters[index].get_held_out_windows(current[index].split, clean)
-                held_out[index] = windows
+                held_out[index] = splitter.get_held_out_windows(split, clean, trained_keys)
             except NoHeldOutDataError as error:
                 causes[self.sources[index].name] = str(error)
         self._periods, self._held_out, self._omission_causes = list(periods), held_out, causes
@@ -84,11 +87,10 @@ class Sampler:
         ]
 
     def estimate_duplicated_fractions(self) -> dict[str, float]:
-        """Returns, by source name, the fraction of the held-out passages that are also trained."""
+        """Returns, by source name, the fraction of its segments that have a near-duplicate."""
         return {
-            self.sources[index].name: self._splitters[index].estimate_duplicated_fraction()
-            for index in self._held_out
-            if self._periods[-1].summaries[index].split.is_by_content
+            item.source.name: len(item.duplicate_keys) / max(1, len(item.held_out_text.segments))
+            for item in self._splitters
         }
 
     def get_samples(self, sample_ids: Sequence[int]) -> np.ndarray:

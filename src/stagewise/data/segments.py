@@ -36,16 +36,10 @@ class Scan(NamedTuple):
     """The result of one pass over some tokens."""
 
     segments: np.ndarray
-    """Those whose keys are below the limit, in the order of the files."""
-    training_passages: np.ndarray
-    held_out_passages: np.ndarray
-    """The lowest distinct hashes of the passages that end outside and inside `segments`. The
-    second sample is complete only within the range of the first."""
-
-    @property
-    def passage_hashes(self) -> np.ndarray:
-        """The overlap of two such samples estimates that of their corpora."""
-        return _merge_samples(self.training_passages, self.held_out_passages)
+    """Those whose keys are below `key_limit`, in the order of the files."""
+    passage_hashes: np.ndarray
+    """The lowest distinct ones. The overlap of two such samples estimates that of their corpora."""
+    key_limit: int
 
 
 def compute_key_limit(fraction: float) -> int:
@@ -54,17 +48,21 @@ def compute_key_limit(fraction: float) -> int:
 
 def scan_shards(shards: Sequence[Shard], min_length: int, key_limit: int) -> Scan:
     """Reads each large file only once on a machine."""
-    parts, samples = [], [np.empty(0, np.uint64)] * 2
+    parts, sample = [], np.empty(0, np.uint64)
     for shard_index, shard in enumerate(shards):
         compute = functools.partial(_scan_shard, shard, min_length, key_limit)
-        cache_key = ("segments", shard.content_hash, min_length, key_limit)
+        cache_key = ("scan", shard.content_hash, min_length, key_limit)
         content = shard.file.compute_cached(compute, cache_key) if shard.file else compute()
-        segments, *passages = msgspec.msgpack.decode(content)
+        segments, hashes = msgspec.msgpack.decode(content)
         parts.append(np.frombuffer(segments, SEGMENT_DTYPE).copy())
         parts[-1]["shard_index"] = shard_index
-        for index, hashes in enumerate(passages):
-            samples[index] = _merge_samples(samples[index], np.frombuffer(hashes, np.uint64))
-    return Scan(np.concatenate(parts), *samples)
+        sample = _merge_samples(sample, np.frombuffer(hashes, np.uint64))
+    return Scan(np.concatenate(parts), sample, key_limit)
+
+
+def select_distinct_segments(segments: np.ndarray) -> np.ndarray:
+    """Returns one segment for each key, in the order of the keys."""
+    return segments[np.unique(segments["key"], return_index=True)[1]]
 
 
 def _scan_shard(shard: Shard, min_length: int, key_limit: int) -> bytes:
@@ -72,14 +70,14 @@ def _scan_shard(shard: Shard, min_length: int, key_limit: int) -> bytes:
     shard, token_count, start = shard.map_index(), len(shard.tokens), 0
     chunk_length = max(CHUNK_TOKEN_COUNT, 4 * MAX_LENGTH_FACTOR * min_length)
     content = bytearray()
-    training = held_out = np.empty(0, np.uint64)
+    sample = np.empty(0, np.uint64)
     # New arrays of this size would cause page faults in every chunk.
     buffer_length = min(token_count, chunk_length + min_length + PASSAGE_LENGTH)
     buffers = np.zeros((3, buffer_length), np.uint64)
     while start < token_count:
         stop = min(start + chunk_length, token_count)
         origin = max(0, start - min_length - PASSAGE_LENGTH)
-        values, sums, passage_hashes = _hash_chunk(shard.tokens[origin:stop], buffers)
+        values, sums, passage_hashes = hash_chunk(shard.tokens[origin:stop], buffers)
         is_candidate = passage_hashes >= KEY_COUNT - KEY_COUNT // min_length
         candidates = np.flatnonzero(is_candidate) + origin + PASSAGE_LENGTH
         boundaries = shard.find_document_boundaries(origin, stop)
@@ -90,21 +88,14 @@ def _scan_shard(shard: Shard, min_length: int, key_limit: int) -> bytes:
         segments["key"] = values[first] + sums[last] - sums[first]
         is_boundary = boundaries[boundaries.searchsorted(cuts)] == cuts
         segments["is_whole"] = is_boundary[:-1] & is_boundary[1:]
-        is_held_out = segments["key"] < key_limit
-        content += segments[is_held_out].tobytes()
-        max_hash = training[-1] if len(training) == PASSAGE_SAMPLE_SIZE else KEY_COUNT - 1
-        indices = np.flatnonzero(passage_hashes <= max_hash)
-        owners = cuts.searchsorted(indices + origin + PASSAGE_LENGTH) - 1
-        is_owned = (owners >= 0) & (owners < len(segments))
-        hashes, is_inside = passage_hashes[indices[is_owned]], is_held_out[owners[is_owned]]
-        training = _merge_samples(training, hashes[~is_inside])
-        held_out = _merge_samples(held_out, hashes[is_inside])
+        content += segments[segments["key"] < key_limit].tobytes()
+        sample = _merge_samples(sample, passage_hashes)
         start = int(cuts[-1])
-    return msgspec.msgpack.encode((content, training.tobytes(), held_out.tobytes()))
+    return msgspec.msgpack.encode((content, sample.tobytes()))
 
 
-def _hash_chunk(
-    tokens: np.ndarray, buffers: np.ndarray
+def hash_chunk(
+    tokens: np.ndarray, buffers: np.ndarray, passage_length: int = PASSAGE_LENGTH
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Returns the hashes of the tokens, of the chunk's prefixes, and of its passages.
 
@@ -116,7 +107,7 @@ def _hash_chunk(
     scratch[:] = values.view(">u8")
     scratch[1:] *= values[:-1]
     np.cumsum(scratch[1:], out=sums[1:])
-    ends = sums[PASSAGE_LENGTH - 1 :]
+    ends = sums[passage_length - 1 :]
     return values, sums, np.subtract(ends, sums[: len(ends)], out=scratch[: len(ends)])
 
 

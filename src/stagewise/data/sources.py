@@ -103,6 +103,21 @@ class Shard:
     def has_flags(self) -> bool:
         return self.metadata is not None and self.metadata.counted_token_count is not None
 
+    @property
+    def vocabulary_size(self) -> int:
+        """Its tokenizer is known to have this many tokens."""
+        metadata = self.metadata
+        return max(metadata.vocabulary_size, metadata.max_token_id + 1) if metadata else 0
+
+    @property
+    def added_word_ids(self) -> set[int]:
+        """The added tokens in place of which a smaller tokenizer would give other tokens."""
+        if (metadata := self.metadata) and metadata.added_word_ids is not None:
+            return set(metadata.added_word_ids)
+        if metadata is None or self.has_flags:  # Most are the special tokens of a chat template.
+            return set()
+        return metadata.added_tokens.keys() - {metadata.end_token_id}
+
     def check_range(self, positions: slice, vocabulary_size: int) -> None:
         tokens = self.tokens[positions]
         check_token_range(
@@ -140,6 +155,14 @@ class Source:
     @property
     def content_hash(self) -> str:
         return blake3(" ".join(shard.content_hash for shard in self.shards).encode()).hexdigest()
+
+    @property
+    def vocabulary_size(self) -> int:
+        return min(shard.vocabulary_size for shard in self.shards)
+
+    @property
+    def added_word_ids(self) -> set[int]:
+        return set().union(*(shard.added_word_ids for shard in self.shards))
 
 
 def open_sources(config: RunConfig, text_token_files: TextTokenFiles) -> list[Source]:

@@ -54,6 +54,12 @@ class SourceSummary(msgspec.Struct, frozen=True):
     """Release 0.5.0 accepted its held-out part, after a comparison with all earlier data."""
     released_sample: ReleasedSample | None = None
     """Only on the first source of a mixture, and only if a source lacks `content_hash`."""
+    duplicate_keys: tuple[int, ...] = ()
+    max_checked_key: int | None = None
+    """The held-out segments with a near-duplicate in the mixture, complete up to that key."""
+    vocabulary_size: int = 0
+    max_added_word_id: int = -1
+    """The IDs that its tokenizer is known to have, and the highest added word that occurs."""
 
     @property
     def identity(self) -> str:

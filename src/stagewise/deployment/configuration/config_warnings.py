@@ -26,8 +26,8 @@ def _check_duplicates(sampler: Sampler) -> Iterator[str]:
     name, fraction = max(fractions.items(), key=lambda item: item[1], default=("", 0.0))
     if fraction > MAX_DUPLICATED_FRACTION:
         yield (
-            f"about {fraction:.0%} of the held-out passages of {name} also occur in its training "
-            "part, which lowers the held-out loss. Remove the corpus's duplicates."
+            f"about {fraction:.0%} of {name} has near-duplicates in the training data, and the "
+            "held-out loss omits that text. Remove the corpus's duplicates."
         )
 
 
