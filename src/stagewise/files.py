@@ -145,8 +145,8 @@ def stage_directory(destination: Path, last_name: str, is_private: bool = False)
 
 
 @contextlib.contextmanager
-def _reserve_directory(directory: Path, is_private: bool) -> Iterator[None]:
-    """Lock an empty output directory, and delete what a killed command has staged in it."""
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Exclude other commands that write to `directory`."""
     import fcntl  # Windows, which runs only workers, has no such module.
 
     descriptor = os.open(directory, os.O_RDONLY)
@@ -155,6 +155,15 @@ def _reserve_directory(directory: Path, is_private: bool) -> Iterator[None]:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise OSError(f"another command is writing to {directory}") from error
+        yield
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def _reserve_directory(directory: Path, is_private: bool) -> Iterator[None]:
+    """Lock an empty output directory, and delete what a killed command has staged in it."""
+    with lock_directory(directory):
         if has_contents(directory):
             raise OSError(f"{directory} is not empty")
         if is_private:
@@ -162,8 +171,6 @@ def _reserve_directory(directory: Path, is_private: bool) -> Iterator[None]:
         for abandoned_directory in directory.glob(f"{STAGING_PREFIX}*"):
             shutil.rmtree(abandoned_directory)
         yield
-    finally:
-        os.close(descriptor)
 
 
 def has_contents(directory: Path) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import json
 import shutil
 import sys
 
@@ -11,12 +12,17 @@ from stagewise.deployment.access import rotation
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import MirrorStatus, RequestPromise
-from stagewise.transport.invitation import open_ticket, parse_invitation
+from stagewise.transport.invitation import (
+    create_invitation,
+    format_invitation,
+    open_ticket,
+    parse_invitation,
+)
 from stagewise.transport.peers import Peers
 from stagewise.transport.system import create_host
 from tests.cluster import invoke_command
 from tests.compatibility.create_run import RELEASES_DIRECTORY
-from tests.deployment.machines import Machines
+from tests.deployment.machines import Machines, wait_until
 
 
 def has_secret(directory, authority):
@@ -40,6 +46,10 @@ def install_credentials(machines, name):
     source = machines.operator / "bundles" / name / "credentials"
     shutil.copytree(source, machines.root / name / "credentials", dirs_exist_ok=True)
     machines.start_nodes(name)
+
+
+def get_step_count(directory):
+    return json.loads(invoke_command("status", directory, "--json"))["committed_step_count"]
 
 
 def test_rotation_excludes_all_old_keys_and_enrolled_workers_continue(tmp_path, monkeypatch):
@@ -72,12 +82,16 @@ def test_rotation_excludes_all_old_keys_and_enrolled_workers_continue(tmp_path, 
         assert "credentials of its current bundle" in str(machines.get_status())
         for name in machines.names:
             install_credentials(machines, name)
+        # A command on `operator` would present its receipt, and so end the wait for the workers'.
+        step_count = wait_until(lambda: get_step_count(tmp_path / "coordinator-0"))
+        wait_until(lambda: get_step_count(tmp_path / "coordinator-0") > step_count)
         status = machines.wait_for_more_steps(3)
         assert {item["name"]: item["worker_id"] for item in status["workers"]} == ids
 
-        for command in ("pause", "rotate-credentials"):
+        for command in ("pause", "rotate-credentials", "invite"):
             assert "newer credentials" in invoke_command(command, stolen, expected_status=1)
-        machines.start_worker("forged", invoke_command("invite", stolen).split()[-1])
+        forged = create_invitation(authority, RunDirectory(stolen).read_config().cluster)
+        machines.start_worker("forged", format_invitation(forged))
         machines.start_worker("unused", invitations["unused"])
         machines.start_worker("c", invitations["c"])
         assert machines.processes["c"].wait() == 3

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from stagewise.config import VerificationConfig
 from stagewise.deployment.phases.inheritance import create_inheritance
-from stagewise.deployment.phases.succession import SIZE_MARGIN
 from stagewise.detection.membership import create_initial_members
 from stagewise.detection.state import DetectorState
 from stagewise.detection.worker_record import WorkerRecord, decode_record, encode_record
@@ -20,11 +19,14 @@ from stagewise.detection.worker_states import (
     is_eviction_decided,
 )
 from stagewise.protocol.inheritance import MAX_INHERITANCE_BYTES, encode_inheritance
+from stagewise.protocol.invitation_ids import iterate_id_chain
 from stagewise.protocol.records import (
     AttemptId,
     Enrolment,
+    Epoch,
     Pause,
     Renaming,
+    Restore,
     Revocation,
     Rollback,
     Strikes,
@@ -120,5 +122,26 @@ def test_ten_thousand_enrolments_fit_into_the_first_record():
     for counts in ("committed_step", "accepted_microbatch", "audited_microbatch"):
         values = {key: int.from_bytes(draw_bytes(2)) for key in state.workers}
         setattr(state, f"{counts}_counts", values)
-    size = len(encode_inheritance(create_inheritance(state, {})))
-    assert size < SIZE_MARGIN * MAX_INHERITANCE_BYTES, size
+    assert len(encode_inheritance(create_inheritance(state, {}))) < 0.9 * MAX_INHERITANCE_BYTES
+    detectors = {
+        index: DetectorState(members=create_initial_members(worker_ids, 0))
+        for index, worker_ids in enumerate(state.eligible_worker_ids)
+    }
+    size = len(encode_inheritance(create_inheritance(state, detectors)))
+    assert size < MAX_INHERITANCE_BYTES, size
+
+
+def test_revoked_invitations_of_one_command_need_a_few_bytes():
+    invitation_ids = list(iterate_id_chain("0" * 24, 100_000))
+    revoked_ids = {*invitation_ids, "of an earlier release"} - {*invitation_ids[5::10_000]}
+    state = create_state([*create_first_records(), Revocation(tuple(revoked_ids))])
+    assert len(encode_inheritance(create_inheritance(state, {}))) < 1000
+    assert start_next_phase(start_next_phase(state)).revoked_invitation_ids == revoked_ids
+
+
+def test_later_phases_know_that_a_restore_may_have_discarded_enrolments():
+    state = create_state(create_first_records())
+    assert not start_next_phase(state).may_lack_enrolments
+    state.apply(Restore(0.0, ""))
+    state.apply(Epoch(1_800_000_000_000, "coordinator-0", verifiers=state.verifiers))
+    assert start_next_phase(start_next_phase(state)).may_lack_enrolments

@@ -1,15 +1,25 @@
 """`stagewise init`."""
 
-import collections
-import shutil
-from collections.abc import Sequence
 from pathlib import Path
 
 import click
-from rich.filesize import decimal as format_bytes
-from rich.table import Table
 
-from stagewise.cli.formatting import create_console
+from stagewise.cli.init_addresses import (
+    FIRST_PORTS,
+    LOOPBACK_HOSTS,
+    complete_addresses,
+    find_verifier,
+    format_addresses,
+    split_lists,
+)
+from stagewise.cli.init_report import (
+    ADDITION_STEPS,
+    REMOVAL_STEPS,
+    describe_succession,
+    format_next_steps,
+    print_model_notes,
+    print_requirements,
+)
 from stagewise.cli.options import (
     EXISTING_DIRECTORY,
     EXISTING_FILE,
@@ -17,7 +27,7 @@ from stagewise.cli.options import (
     outdated_option,
     override_option,
 )
-from stagewise.config import REMOVED_ADDRESS, RunConfig
+from stagewise.config import RunConfig
 from stagewise.deployment.access.provisioning import provision_bundles
 from stagewise.deployment.configuration.arguments import (
     has_argument_history,
@@ -41,40 +51,35 @@ from stagewise.deployment.exports.checkpoint_metadata import (
     store_checkpoint_metadata,
 )
 from stagewise.deployment.ledger.quorum_read import open_ledger
+from stagewise.deployment.phases.derivation import (
+    create_derivation,
+    finish_derivation,
+    get_weights_path,
+    track_derivation,
+)
 from stagewise.deployment.phases.derived_run import (
-    DerivedRun,
     export_initial_weights,
     list_required_overrides,
+    read_provenance,
     select_reader,
+    update_initial_weights,
 )
-from stagewise.deployment.phases.lineage import INITIAL_WEIGHTS_NAME, read_lineage, store_lineage
-from stagewise.deployment.phases.predecessor import delete_predecessor, read_predecessor
+from stagewise.deployment.phases.lineage import read_lineage, store_lineage
+from stagewise.deployment.phases.predecessor import Predecessor, read_predecessor
 from stagewise.deployment.phases.succession import (
     begin_succession,
     check_stage_count,
     complete_succession,
+    end_predecessor,
 )
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.detection.auditor_count import describe_collusion_risk
-from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
+from stagewise.files import create_directory, lock_directory
+from stagewise.model.huggingface import check_checkpoint_weights
 from stagewise.protocol.settings import flatten_config
-from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import (
-    get_verifier_addresses,
-    list_removed_verifiers,
     remove_verifiers,
 )
-
-FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410, "relays": 7500}
-LOOPBACK_HOSTS = {"coordinators": ["127.0.0.1"], "verifiers": ["127.0.0.1"] * 2}
-ADDITION_STEPS = """
-Next:
-- Copy each new verifier's directory in {directory}/bundles to its machine.
-- Run `stagewise verifier BUNDLE` there, and then `stagewise configure {directory}` here.
-- If the run has not started yet, copy all bundles again instead."""
-REMOVAL_STEPS = """
-Next:
-- Run `stagewise configure {directory}` here. If the verifier still works, leave it running."""
 
 
 @click.command("init")
@@ -140,6 +145,13 @@ Next:
     help="Like --keep-workers, for a later phase than the one that supplies the weights.",
 )
 @click.option(
+    "--abandon-phase",
+    "abandoned_id",
+    default="",
+    metavar="RUN_ID",
+    help="Take the workers that were handed to this phase, which has never started.",
+)
+@click.option(
     "--tokenizer",
     "tokenizer_name",
     help="With --from-run: its tokenizer with added tokens, for a larger model.vocabulary_size.",
@@ -155,6 +167,7 @@ def command(
     from_step: int | None,
     keeps_workers: bool,
     workers_from: Path | None,
+    abandoned_id: str,
     tokenizer_name: str | None,
     allows_outdated: bool,
     added_verifiers: tuple[str, ...],
@@ -184,41 +197,50 @@ def command(
     workers_from = workers_from or (from_run if keeps_workers else None)
     if run_directory.has_ledger() and not run_directory.bundles_directory.exists():
         raise DeploymentError(f"{directory} holds a run that has started. Use a new directory.")
-    base = _read_base_config(run_directory)
+    derivation = None
+    if from_run:
+        derivation = create_derivation(from_run, from_step, tokenizer_name, workers_from)
+    context = click.get_current_context()
+    if derivation or directory.exists():
+        create_directory(directory)
+        context.with_resource(lock_directory(directory))
+    needs_export = context.with_resource(track_derivation(run_directory, derivation))
+    # The run file of an interrupted command names the weights, which do not exist yet.
+    base = None if needs_export else _read_base_config(run_directory)
     is_started = has_started(run_directory)
     has_history = is_started or has_argument_history(run_directory)
     derived = None
-    if base and workers_from and _is_repeated_succession(run_directory, workers_from):
+    if base and from_run:
         click.echo(f"{directory} keeps the weights that an earlier command exported.")
         required = list_required_overrides(str(base.model.checkpoint), base.training.seed)
         from_run, overrides = None, (*required, *overrides)
     for key, arguments in hosts.items():
         if arguments:
-            overrides += (_format_addresses(key, arguments),)
+            overrides += (format_addresses(key, arguments),)
     if from_run:
-        checkpoint = _claim_checkpoint_path(run_directory)
         if workers_from:
-            begin_succession(RunDirectory(workers_from), run_directory, allows_outdated)
-        requested = read_explicit_values(run_directory.run_file if base else None, ())
+            begin_succession(RunDirectory(workers_from), run_directory, abandoned_id.lower())
+        own_file = run_directory.run_file if run_directory.run_file.exists() else None
+        requested = read_explicit_values(own_file, ())
         requested |= read_explicit_values(run_file, overrides)
         derived = export_initial_weights(
             RunDirectory(from_run),
             from_step,
-            checkpoint,
+            get_weights_path(run_directory),
             requested,
             tokenizer_name,
             allows_outdated,
         )
         base, required = derived.config, derived.overrides
         overrides = (*required, *overrides)
-        if run_directory.run_file.exists():
-            base = load_config(run_directory.run_file, overrides=required, base=base)
+        if own_file:
+            base = load_config(own_file, overrides=required, base=base)
     elif base:
         overrides = (*_list_model_edits(run_directory, base), *overrides)
     own_overrides, overrides = overrides, (*list_quorum_overrides(run_file), *overrides)
     config = load_config(run_file, preset, overrides, base, is_started)
     if empty_keys := [key for key in LOOPBACK_HOSTS if not getattr(config.cluster, key)]:
-        defaults = [_format_addresses(key, LOOPBACK_HOSTS[key]) for key in empty_keys]
+        defaults = [format_addresses(key, LOOPBACK_HOSTS[key]) for key in empty_keys]
         config = load_config(overrides=defaults, base=config, is_started=is_started)
     forced_keys = []
     is_explicit = hosts["verifiers"] and not added_verifiers
@@ -234,16 +256,16 @@ def command(
         config = select_reader(base, config)
     if added_verifiers:
         names = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
-        added = _complete_addresses(names, FIRST_PORTS["verifiers"])
+        added = complete_addresses(names, FIRST_PORTS["verifiers"])
         if hosts["verifiers"]:  # The command is repeatable, and the file may have other addresses.
-            given = _complete_addresses(hosts["verifiers"], FIRST_PORTS["verifiers"])
+            given = complete_addresses(hosts["verifiers"], FIRST_PORTS["verifiers"])
             added = resolved.repeat_addition(len(given), added[len(given) :])
         resolved.record_added_verifiers(added[len(config.cluster.verifiers) :])
-        override = _format_addresses("verifiers", added)
+        override = format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
     if removed_verifiers:
-        removed_names = [_find_verifier(config, item) for item in _split_lists(removed_verifiers)]
-        override = _format_addresses(
+        removed_names = [find_verifier(config, item) for item in split_lists(removed_verifiers)]
+        override = format_addresses(
             "verifiers", remove_verifiers(config.cluster.verifiers, removed_names)
         )
         config = load_config(overrides=[override], base=config, is_started=is_started)
@@ -277,30 +299,37 @@ def command(
     bundled_paths = publish_data(run_directory, config, sampler, is_new_data)
     store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
-    if predecessor and (ended := complete_succession(run_directory, config, allows_outdated)):
-        click.echo(_describe_succession(ended, derived))
-    if not is_started:
-        click.echo(
-            f"A step has {config.training.microbatch_count:,} sequences of "
-            f"{config.model.sequence_length:,} tokens. model.sequence_length cannot change after "
-            "the start.\n"
-        )
-    if metadata_location and has_tied_embeddings(metadata_location):
-        added_count = config.model.vocabulary_size * config.model.hidden_size
-        click.echo(
-            "The checkpoint's embedding and output head are tied. They start equal and train "
-            f"separately, so the exported model has {added_count:,} more parameters.\n"
-        )
-    _print_requirements(config)
+    if predecessor:
+        _take_over_workers(run_directory, predecessor, config, abandoned_id.lower())
+    print_model_notes(config, metadata_location, is_started)
+    print_requirements(config)
     click.echo(describe_collusion_risk(config.verification, config.local.workers_per_stage))
     if added_verifiers:
         click.echo(ADDITION_STEPS.format(directory=run_directory.path))
     elif removed_verifiers and is_started:
         click.echo(REMOVAL_STEPS.format(directory=run_directory.path))
     else:
-        click.echo(_format_next_steps(run_directory, config, bundled_paths))
+        click.echo(format_next_steps(run_directory, config, bundled_paths))
     for warning in find_config_warnings(config, sampler):
         click.secho(f"\nWarning: {warning}", fg="yellow", err=True)
+    finish_derivation(run_directory)
+
+
+def _take_over_workers(
+    run_directory: RunDirectory, predecessor: Predecessor, config: RunConfig, abandoned_id: str
+) -> None:
+    """It follows every check of the settings and the data, so that a mistake ends no run."""
+    from stagewise.deployment.run_data import prepare_sampler, publish_data
+
+    if (ended := end_predecessor(run_directory, predecessor, config, abandoned_id)) is None:
+        return
+    source = RunDirectory(Path(predecessor.directory))
+    if not predecessor.inheritance and update_initial_weights(run_directory, source, ended, config):
+        lineage = read_lineage(run_directory, config)
+        publish_data(run_directory, config, prepare_sampler(run_directory, config, lineage), True)
+        store_checkpoint_metadata(run_directory, config.model.checkpoint)
+    complete_succession(run_directory, predecessor, config)
+    click.echo(describe_succession(ended, read_provenance(get_weights_path(run_directory))))
 
 
 def _read_base_config(run_directory: RunDirectory) -> RunConfig | None:
@@ -329,133 +358,3 @@ def _list_model_edits(run_directory: RunDirectory, base: RunConfig) -> list[str]
         for key, value in flatten_config(base).items()
         if key.startswith("model.") and value not in (previous[key], None)
     ]
-
-
-def _split_lists(arguments: Sequence[str]) -> list[str]:
-    return ",".join(arguments).replace(",", " ").split()
-
-
-def _find_verifier(config: RunConfig, argument: str) -> str:
-    """Return the name of the one verifier that has the name, address or host `argument`."""
-    addresses, text = get_verifier_addresses(config.cluster), argument.lower()
-    names = [name for name in list_removed_verifiers(config.cluster.verifiers) if name == text] or [
-        name
-        for name, address in addresses.items()
-        if text in (name, address.lower(), address.lower().rpartition(":")[0])
-    ]
-    if len(names) != 1:
-        listing = ", ".join(f"{name} at {address}" for name, address in addresses.items())
-        raise DeploymentError(f"{argument} matches {len(names)} verifiers. The run has {listing}.")
-    return names[0]
-
-
-def _format_addresses(key: str, arguments: Sequence[str]) -> str:
-    return f"cluster.{key}={format_value(_complete_addresses(arguments, FIRST_PORTS[key]))}"
-
-
-def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
-    """Give consecutive ports to the nodes that share a host and have no port."""
-    node_counts: collections.Counter[str] = collections.Counter()
-    addresses = []
-    for host in _split_lists(arguments):
-        if host.startswith(("0.0.0.0", "[::]")):
-            raise DeploymentError(
-                f"{host} is not an address that other machines can dial. Give the public name or "
-                "address, and start the node with --listen to bind another one."
-            )
-        if host.count(":") > 1 and not host.startswith("["):
-            raise DeploymentError(f"{host} is not HOST[:PORT]. Put an IPv6 address in brackets.")
-        has_port = (":" in host and not host.endswith("]")) or host == REMOVED_ADDRESS
-        addresses.append(host if has_port else f"{host}:{first_port + node_counts[host]}")
-        node_counts[host] += 1
-    return addresses
-
-
-def _claim_checkpoint_path(run_directory: RunDirectory) -> Path:
-    """Return the absent path of the initial weights. They are removed if the command fails."""
-    if run_directory.list_credential_names():
-        raise DeploymentError(f"{run_directory.path} already holds a run. Use a new directory.")
-    checkpoint = run_directory.path.resolve() / INITIAL_WEIGHTS_NAME
-
-    def remove_unused_files() -> None:
-        if not run_directory.list_credential_names():
-            shutil.rmtree(checkpoint, ignore_errors=True)
-            delete_predecessor(run_directory)
-
-    if read_predecessor(run_directory):  # A killed command has left them.
-        remove_unused_files()
-    if checkpoint.exists():
-        raise DeploymentError(f"{checkpoint} exists. Move it away, or use a new directory.")
-    click.get_current_context().call_on_close(remove_unused_files)
-    return checkpoint
-
-
-def _is_repeated_succession(run_directory: RunDirectory, source: Path) -> bool:
-    """Return whether an earlier command has exported the weights, and created the run."""
-    predecessor = read_predecessor(run_directory)
-    is_same = predecessor is not None and Path(predecessor.directory) == source.resolve()
-    return is_same and bool(run_directory.list_credential_names())
-
-
-def _describe_succession(ended: LedgerState, derived: DerivedRun | None) -> str:
-    evicted_count = len(ended.evictions)
-    text = (
-        f"Run {ended.run_id} has ended after {ended.committed_step_count:,} steps. This run has "
-        f"its {len(ended.workers) - evicted_count:,} workers and {evicted_count:,} evictions"
-    )
-    return text + (f", and the weights of step {derived.step_count:,}.\n" if derived else ".\n")
-
-
-def _print_requirements(config: RunConfig) -> None:
-    from stagewise.deployment.planning.requirements import estimate_requirements
-
-    worker_count = config.local.workers_per_stage
-    table = Table("each", "memory", "disk", "sent a step", "received a step", box=None)
-    for role, needs in estimate_requirements(config, worker_count).items():
-        table.add_row(role, *(format_bytes(round(size)) if size else "-" for size in needs))
-    verifier_count = len(get_verifier_addresses(config.cluster))
-    click.echo(
-        f"Estimated needs of {config.model.stage_count} stages on {verifier_count} verifiers, "
-        f"with {worker_count} workers a stage:"
-    )
-    create_console().print(table)
-    click.echo("A verifier that takes over a lost one's stages needs room for those as well.")
-
-
-def _format_next_steps(
-    run_directory: RunDirectory, config: RunConfig, bundled_paths: set[str]
-) -> str:
-    directory, bundles = run_directory.path, run_directory.bundles_directory
-    lines = ["", "Next:"]
-    lines.append(f"- To change a setting or an address, edit {run_directory.run_file} and run")
-    lines.append(f"  `stagewise init {directory}` again.")
-    lines.append(f"- Copy each directory in {bundles} to its machine.")
-    lines.append(f"- Keep a private copy of {directory}/credentials, which controls the run.")
-    lines += [
-        f"- Each coordinator must have {source.path}"
-        for source in config.data.sources
-        if source.path not in bundled_paths
-    ]
-    if config.model.checkpoint and run_directory.new_run_marker.exists():
-        lines.append(f"- Each verifier must have access to {config.model.checkpoint}")
-    has_workers = run_directory.new_run_marker.exists() and read_predecessor(run_directory)
-    if has_workers:
-        lines.append("- Stop the earlier run's nodes that have one of this run's addresses.")
-    lines.append("- Run `stagewise coordinator BUNDLE` or `stagewise verifier BUNDLE` there.")
-    if config.cluster.relays:
-        lines.append("- Run `stagewise relay BUNDLE` for each relay, before or during the run.")
-    if run_directory.new_run_marker.exists():
-        lines.append(f"- Run `stagewise start {directory}` here, once.")
-    lines.append(
-        "- The workers follow by themselves. Unused invitations stay valid."
-        if has_workers
-        else f"- Run `stagewise invite {directory} --count N` for the volunteers."
-    )
-    lines.append(
-        f"- Once it runs, `stagewise configure {directory}` applies edits and new verifiers."
-    )
-    if not config.data.sources:
-        lines.append("\nWithout data.sources, the run trains on a small corpus for trials.")
-    if any(address.startswith("127.") for address in config.cluster.verifiers):
-        lines.append("\nOnly this machine can reach a loopback address. See --verifier.")
-    return "\n".join(lines)

@@ -27,6 +27,7 @@ from stagewise.protocol.records import (
     EvictionDecision,
     Evidence,
     Genesis,
+    InvitationBatch,
     Pause,
     Record,
     Revocation,
@@ -52,7 +53,7 @@ from stagewise.protocol.status import (
 )
 from stagewise.protocol.storage import GetCoordinatorStatus, GetLedgerState, LedgerPosition
 from stagewise.storage.election import RecordsLostError
-from stagewise.storage.errors import LeadershipLostError, RecordError, StorageError
+from stagewise.storage.errors import LeadershipLostError, RecordError, RunEndedError, StorageError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.machines import Locator
@@ -285,7 +286,7 @@ class Coordinator:
         if isinstance(message, SetPinned):
             return self._set_pin(self._leader, CheckpointPin(message.step_count, message.is_pinned))
         if isinstance(message, EndRun):
-            return _append_between_attempts(self._leader, connection, message.succession)
+            return self._end_run(self._leader, connection, message)
         if isinstance(message, AddVerifiers):
             return self._add_verifiers(message.verifiers)
         if isinstance(message, RemoveVerifiers):
@@ -295,7 +296,7 @@ class Coordinator:
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
             return _evict_worker(self._leader, EvictionDecision(message.worker_id, evidence))
         if isinstance(message, RecordInvitations):
-            return self._append_record(message.batch)
+            return self._record_invitations(message.batch)
         if isinstance(message, RevokeInvitations):
             return self._append_record(Revocation(message.invitation_ids, message.public_keys))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
@@ -388,6 +389,25 @@ class Coordinator:
             await check_target()
         record = Rollback(step_count, self._host.get_unix_time())
         return await _append_between_attempts(leader, connection, record, check_record=check_target)
+
+    async def _end_run(self, leader: Leader, connection: Connection, request: EndRun) -> Applied:
+        """This check and the next are no record rules, because ledgers of 0.6.0 break them."""
+        allowed_ids = request.succession.run_id, request.replaced_run_id
+
+        async def check_successor() -> None:
+            if (current := self._ledger.state.succession) and current.run_id not in allowed_ids:
+                raise RunEndedError(current.run_id)
+
+        record = request.succession
+        return await _append_between_attempts(leader, connection, record, None, check_successor)
+
+    async def _record_invitations(self, batch: InvitationBatch) -> Done:
+        """Check afterwards, because a `Succession` may be ahead of `batch` in the queue."""
+        with _convert_ledger_errors():
+            await self._ledger.append(batch)
+            if succession := self._ledger.state.succession:
+                raise RunEndedError(succession.run_id)
+        return Done()
 
     async def _set_pin(self, leader: Leader, record: CheckpointPin) -> Done:
         """Check the copies after the record, because the retention could delete them meanwhile."""

@@ -6,6 +6,8 @@
     bundles/NAME/       `init` only: a run directory for the machine of one trusted node
     new-run             present until the run's ledger is created; never in a bundle
     predecessor.json    `init --keep-workers` only: the workers with which the run starts
+    derivation.json     `init --from-run` only: its arguments, for a repetition
+    successor.json      present once `init --keep-workers` has ended this run
     invitations/        the IDs of the invitations that each `invite` created
     exclusions/         the invitations that each `evict` and `revoke` banned, for a restored run
     ledger-position.json  `init` only: the last position of the ledger that a command has seen

@@ -4,10 +4,11 @@ import zlib
 
 import msgspec
 
+from stagewise.protocol.invitation_ids import IdRange
 from stagewise.protocol.records import Evidence, WorkerIdentity
 
 MAX_INHERITANCE_BYTES = 1_000_000
-"""It must fit into one record. That allows about 10,000 enrolments."""
+"""About 10,000 enrolments. One record also has room for 500 that follow the last check."""
 
 StoredMember = tuple[int, int, int | None, int, int]
 """The fields of `detection.membership.Member`."""
@@ -21,7 +22,7 @@ class Inheritance(msgspec.Struct, frozen=True):
     evictions: dict[int, Evidence]
     worker_records: dict[int, bytes]
     revoked_keys: tuple[bytes, ...]
-    revoked_invitation_ids: tuple[str, ...]
+    revoked_invitation_ids: tuple[IdRange, ...]
     bound_invitations: dict[str, int]
     trusted_invitations: dict[str, int]
     min_trust_unix_time: int

@@ -192,6 +192,8 @@ class EndRun(Message, frozen=True):
     """Operator to coordinator: append it after the open attempts. The reply is `Applied`."""
 
     succession: Succession
+    replaced_run_id: str = ""
+    """The only successor, apart from that of `succession`, which the run may already have."""
 
 
 class SetPaused(Message, frozen=True):

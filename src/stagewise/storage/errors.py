@@ -12,6 +12,12 @@ class RecordError(StorageError):
 class RunEndedError(RecordError):
     """The record would change what the next phase has inherited."""
 
+    def __init__(self, successor_id: str) -> None:
+        super().__init__(
+            f"this run has ended, and its workers continue in run {successor_id}. Use the "
+            "directory of that phase."
+        )
+
 
 class LogDamagedError(StorageError):
     """A stored log cannot be read, or fails a hash check."""

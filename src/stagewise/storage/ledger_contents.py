@@ -191,6 +191,11 @@ class LedgerContents(msgspec.Struct):
         return self.history_id // 1000
 
     @property
+    def may_lack_enrolments(self) -> bool:
+        """Whether a restore, of this run or of an earlier phase, may have discarded some."""
+        return self.is_restored or self.min_trust_unix_time > 0
+
+    @property
     def retains_initial_step(self) -> bool:
         """Whether step 0 is stored, or follows from `training.seed`."""
         return bool(self.initial_stages) or self.model.checkpoint is None

@@ -13,6 +13,7 @@ from stagewise.config import RunConfig
 from stagewise.data.history import extend_periods, rewind_periods
 from stagewise.protocol.data_records import DataPeriod, DataVersion
 from stagewise.protocol.inheritance import Inheritance, decode_inheritance
+from stagewise.protocol.invitation_ids import expand_ids
 from stagewise.protocol.records import (
     Assignment,
     BlobId,
@@ -187,7 +188,7 @@ class LedgerState(LedgerContents):
             Eviction(tuple(starmap(EvictionDecision, inherited.evictions.items())))
         )
         self.worker_records, self.revoked_keys = inherited.worker_records, {*inherited.revoked_keys}
-        self.revoked_invitation_ids = set(inherited.revoked_invitation_ids)
+        self.revoked_invitation_ids = expand_ids(inherited.revoked_invitation_ids)
         self.bound_invitations = inherited.bound_invitations
         self.used_invitation_ids.update(self.revoked_invitation_ids, self.bound_invitations)
         self.trusted_invitations = inherited.trusted_invitations

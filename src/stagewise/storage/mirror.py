@@ -6,6 +6,7 @@ acknowledgements do not count until a leader has accepted it (see `replication`)
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 
@@ -34,6 +35,7 @@ from stagewise.storage.log import LocalLog
 from stagewise.storage.machines import list_coordinator_hosts
 from stagewise.storage.receipts import (
     PRESENTATION_LIFETIME_SECONDS,
+    decode_unverified_receipt,
     get_position,
     is_position_required,
     lacks_position,
@@ -137,6 +139,18 @@ class LedgerMirror:
         key = invitation_id, position.history_id, position.epoch
         self._receipts[key] = max(self._receipts.get(key, position), position)
         self._presentations[invitation_id] = position, asyncio.get_running_loop().time()
+
+    async def add_unverified_receipt(self, receipt: bytes, invitation_id: str) -> None:
+        """Count `receipt` as presented if the log includes its position. It never stops the run.
+
+        A forgery then gains no more than the presentation of an old receipt.
+        """
+        position = decode_unverified_receipt(receipt)
+        if position is not None and is_position_required(position, self.state):
+            with contextlib.suppress(OSError, LogDamagedError):
+                if not await lacks_position(self._chain, position):
+                    now = asyncio.get_running_loop().time()
+                    self._presentations[invitation_id] = get_position(self.state), now
 
     async def wait_for_position(self, position: LedgerPosition) -> None:
         """Return once `state` includes `position`, or need not include it."""

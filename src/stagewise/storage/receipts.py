@@ -48,6 +48,15 @@ def open_receipt(key: bytes, receipt: bytes) -> LedgerPosition | None:
     return msgspec.msgpack.decode(content, type=LedgerPosition)
 
 
+def decode_unverified_receipt(receipt: bytes) -> LedgerPosition | None:
+    """Ignore the tag, whose key a rotation may have replaced. The position can be a forgery."""
+    try:
+        position = msgspec.msgpack.decode(receipt[TAG_BYTES:], type=LedgerPosition)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
+    return position if position.length > 0 else None
+
+
 async def lacks_position(chain: Chain, position: LedgerPosition) -> bool:
     """Return whether the log of `chain` should include `position`, and does not."""
     try:

@@ -60,10 +60,7 @@ def validate_record(state: LedgerContents, record: Record) -> None:
     if isinstance(record, Genesis) != (state.length == 0):
         raise RecordError("Genesis must be the first record, and only the first")
     if state.succession and (isinstance(record, _INHERITED_RECORDS) or record == Pause(False)):
-        raise RunEndedError(
-            f"this run has ended, and its workers continue in run {state.succession.run_id}. Use "
-            "the directory of that phase."
-        )
+        raise RunEndedError(state.succession.run_id)
     match record:
         case Commit():
             _validate_commit(state, record)

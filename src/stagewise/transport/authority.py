@@ -91,6 +91,11 @@ class Authority(msgspec.Struct, frozen=True, tag=True):
             predecessor_id=self.run_id,
         )
 
+    def descends_from(self, other: "Authority") -> bool:
+        """Return whether `other` is an earlier generation. Both must have the same first one."""
+        offset = self.generation - other.generation
+        return offset > 0 and self.cross_certificates[offset:] == other.cross_certificates
+
     @property
     def generation(self) -> int:
         return len(self.cross_certificates)

@@ -221,6 +221,10 @@ class Admissions:
         if (position := open_receipt(self._credentials.receipt_key, request.receipt)) is not None:
             owner = ticket or self._mirror.state.workers_by_key.get(request.public_key)
             self._mirror.add_receipt(position, owner.invitation_id if owner else "")
+        elif self._credentials.generation and (
+            worker := self._mirror.state.workers_by_key.get(request.public_key)
+        ):
+            await self._mirror.add_unverified_receipt(request.receipt, worker.invitation_id)
         if self._mirror.state.succession:  # So one verifier can redirect workers without a leader.
             return None
         async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
@@ -390,7 +394,7 @@ def _is_pending(application: Application, ledger: LedgerState) -> bool:
 def _check_ledger_continuity(ledger: LedgerState, request: Join) -> None:
     """Keep the workers of a run from training it again from step 0 after a loss of all disks."""
     is_known = request.public_key in ledger.workers_by_key
-    if request.is_enrolled and not is_known and not ledger.is_restored:
+    if request.is_enrolled and not is_known and not ledger.may_lack_enrolments:
         raise RequestError(
             "ledger_lost",
             "the run's ledger has lost this worker's enrolment; the operator must restore the "

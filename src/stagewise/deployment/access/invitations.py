@@ -4,6 +4,7 @@ Creating one needs no running node. Its ID goes into the run directory first, an
 the ledger whenever a command finds that a leader lacks it.
 """
 
+import contextlib
 import logging
 import re
 import secrets
@@ -13,6 +14,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from stagewise.deployment.access.current_run import check_current_run
 from stagewise.deployment.access.exclusions import (
     MAX_RECORD_ID_COUNT,
     split_invitation_ids,
@@ -32,12 +34,15 @@ from stagewise.deployment.ledger.quorum_read import (
     open_ledger,
     read_current_state,
 )
+from stagewise.deployment.phases.successor import refuse_ended_run
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.base import Done
+from stagewise.protocol.invitation_ids import ID_BYTES, iterate_id_chain
 from stagewise.protocol.invitations import RecordInvitations
 from stagewise.protocol.records import InvitationBatch
 from stagewise.protocol.status import RevokeInvitations
+from stagewise.storage.errors import RunEndedError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.invitation import (
     INVITATION_PREFIX,
@@ -112,11 +117,19 @@ def issue_invitations(
         raise DeploymentError(f"the label has over {MAX_LABEL_LENGTH:,} characters.")
     expiry_time = None if expiry is None else resolve_expiry(expiry, unix_time)
     authority = run_directory.load_authority()
-    invitation_ids = [secrets.token_hex(12) for _ in range(count)]
+    invitation_ids = list(iterate_id_chain(secrets.token_hex(ID_BYTES), count))
     path = run_directory.invitations_directory / f"{invitation_ids[0]}.json"
     ticket_key = authority.ticket_keys.public_key
     write_json(path, _BatchFile(unix_time, label, invitation_ids, expiry_time, ticket_key))
-    record_invitations(run_directory)
+    try:
+        _append_batches(run_directory, None)
+    except (DeploymentError, RunEndedError) as error:
+        try:
+            check_current_run(run_directory, not isinstance(error, NoLeaderError))
+        except (DeploymentError, RunEndedError):
+            path.unlink()
+            raise
+        _log_unrecorded_batches(run_directory, error)
     trust_time = int(unix_time) if is_trusted else 0
     invitations = (
         create_invitation(authority, config.cluster, stage_index, item, trust_time, expiry_time)
@@ -130,16 +143,10 @@ def record_invitations(run_directory: RunDirectory, ledger: LedgerState | None =
     if not run_directory.invitations_directory.exists():
         return
     try:
-        ledger = ledger or request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS)
-        for batch in _read_unrecorded_batches(run_directory, ledger):
-            call_leader(run_directory, RecordInvitations(batch), Done, STATUS_TIMEOUT_SECONDS)
+        with contextlib.suppress(RunEndedError):  # The next phase has copied them.
+            _append_batches(run_directory, ledger)
     except DeploymentError as error:
-        logger.warning(
-            "Warning: the ledger may lack invitations of %s (%s). They are valid, and other "
-            "operators see them after `stagewise start`, `resume` or `invitations` on it.",
-            run_directory.path,
-            error.details if isinstance(error, NoLeaderError) else error,
-        )
+        _log_unrecorded_batches(run_directory, error)
 
 
 def copy_invitation_batches(
@@ -250,6 +257,29 @@ def resolve_invitation_ids(
             )
         invitation_ids.append(ticket.invitation_id)
     return list(dict.fromkeys(invitation_ids))
+
+
+def list_rotated_ids(run_directory: RunDirectory, ledger: LedgerState) -> list[str]:
+    """Return the recorded invitations whose tickets a rotation has made invalid."""
+    valid_keys, batches = _read_valid_keys(run_directory), ledger.invitation_batches.values()
+    rotated = (batch for batch in batches if valid_keys and batch.ticket_key not in valid_keys)
+    return [item for batch in rotated for item in batch.invitation_ids]
+
+
+def _append_batches(run_directory: RunDirectory, ledger: LedgerState | None) -> None:
+    ledger = ledger or request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS)
+    refuse_ended_run(run_directory, ledger)
+    for batch in _read_unrecorded_batches(run_directory, ledger):
+        call_leader(run_directory, RecordInvitations(batch), Done, STATUS_TIMEOUT_SECONDS)
+
+
+def _log_unrecorded_batches(run_directory: RunDirectory, error: Exception) -> None:
+    logger.warning(
+        "Warning: the ledger may lack invitations of %s (%s). They are valid, and other "
+        "operators see them after `stagewise start`, `resume` or `invitations` on it.",
+        run_directory.path,
+        error.details if isinstance(error, NoLeaderError) else error,
+    )
 
 
 def _read_valid_keys(run_directory: RunDirectory) -> set[bytes]:

@@ -8,7 +8,7 @@ from stagewise.deployment.configuration.rendering import render_run_file, update
 from stagewise.deployment.members import preserve_members
 from stagewise.deployment.phases.predecessor import read_predecessor
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
-from stagewise.files import replace_file
+from stagewise.files import replace_file, stage_directory
 from stagewise.protocol.settings import SettingValues, apply_stored_settings
 from stagewise.transport.authority import Authority, save_credentials
 from stagewise.transport.peers import get_node_addresses
@@ -78,7 +78,10 @@ def _provision_operator(run_directory: RunDirectory, config: RunConfig) -> Autho
         authority = RunDirectory(Path(predecessor.directory)).load_authority().create_next_phase()
     else:
         authority = Authority.create()
-    save_credentials(run_directory.get_credentials_directory(OPERATOR_NAME), authority)
+    # An empty directory of the operator would look like a run whose secret is lost.
+    parent = run_directory.get_credentials_directory(OPERATOR_NAME).parent
+    with stage_directory(parent, OPERATOR_NAME) as staging:
+        save_credentials(staging / OPERATOR_NAME, authority)
     return authority
 
 

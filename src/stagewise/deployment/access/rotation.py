@@ -3,21 +3,16 @@
 A connection could not carry them, because it is authenticated by the keys that they replace.
 """
 
-import asyncio
-import contextlib
-
+from stagewise.deployment.access.current_run import check_current_run
 from stagewise.deployment.access.provisioning import (
     write_bundle_credentials,
     write_node_credentials,
 )
-from stagewise.deployment.control import STATUS_TIMEOUT_SECONDS
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.members import request_members
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.transport.authority import save_credentials
 from stagewise.transport.peers import extend_cluster, get_node_addresses, select_members
-from stagewise.transport.system import create_host
-from stagewise.transport.tls import NewerCredentialsError
 
 
 def rotate_credentials(run_directory: RunDirectory) -> None:
@@ -34,8 +29,8 @@ def rotate_credentials(run_directory: RunDirectory) -> None:
         )
     provisioned = run_directory.get_bundle(FIRST_COORDINATOR_NAME) if has_bundles else run_directory
     config = provisioned.read_config()
-    if has_bundles:
-        asyncio.run(_check_generation(run_directory))
+    # Workers that know a later generation would refuse a second successor of this one.
+    check_current_run(run_directory)
     members = select_members(config.cluster, request_members(run_directory))
     cluster = extend_cluster(members, config.cluster.verifiers)
     authority = authority.rotate_secret()
@@ -44,19 +39,3 @@ def rotate_credentials(run_directory: RunDirectory) -> None:
     write_credentials = write_bundle_credentials if has_bundles else write_node_credentials
     for name in get_node_addresses(cluster):
         write_credentials(run_directory, authority, name, config)
-
-
-async def _check_generation(run_directory: RunDirectory) -> None:
-    """Workers that know a later generation would refuse a second successor of this one."""
-    network = create_host(run_directory.path, run_directory.load_any_credentials()).network
-
-    async def check_node(name: str, address: str) -> None:
-        with contextlib.suppress(OSError):  # Includes the timeout.
-            try:
-                async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
-                    (await network.connect(address, name)).close("checked the credentials")
-            except NewerCredentialsError as error:
-                raise DeploymentError(f"{error}. Use the directory that has them.") from None
-
-    addresses = get_node_addresses(run_directory.read_config().cluster)
-    await asyncio.gather(*map(check_node, addresses, addresses.values()))

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import time
 from collections.abc import Iterable
-from contextlib import closing
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -34,8 +33,7 @@ from stagewise.deployment.run_directory import (
     MANIFEST_FILE_NAME,
     RunDirectory,
 )
-from stagewise.deployment.transfers.blob_lease import suspend_collection
-from stagewise.deployment.transfers.blob_transfer import transfer_blobs
+from stagewise.deployment.transfers.blob_transfer import suspend_verifier_collection, transfer_blobs
 from stagewise.deployment.transfers.object_store import Location
 from stagewise.deployment.transfers.staging import Staging, stage_output
 from stagewise.files import (
@@ -52,10 +50,8 @@ from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.files import read_blob, read_state
 from stagewise.storage.settings import identify_settings, select_latest_config
 from stagewise.transport.peers import (
-    Peers,
     select_members,
 )
-from stagewise.transport.system import create_host
 
 COPY_ATTEMPT_COUNT = 5
 COPY_RETRY_SECONDS = 2.0
@@ -93,7 +89,7 @@ def create_backup(
                     manifest, members = _copy_surviving_step(run_directory, staging, error)
                     break
             # A fast run deletes a step's blobs between the reading of the ledger and their lease.
-            lease_id = _suspend_verifier_collection(run_directory)
+            lease_id = suspend_verifier_collection(run_directory)
         copy_run_files(
             run_directory,
             RunDirectory(staging.path),
@@ -103,19 +99,6 @@ def create_backup(
         store_backup_keys(run_directory, RunDirectory(staging.path), includes_secret)
         write_json(staging.path / MANIFEST_FILE_NAME, manifest)
     return manifest
-
-
-def _suspend_verifier_collection(run_directory: RunDirectory) -> str:
-    """Return the ID of a lease on the blobs of every ledger state that is read from now on."""
-    with open_ledger(run_directory) as ledger:
-        host = create_host(run_directory.path, run_directory.load_any_credentials())
-
-    async def send_lease() -> str:
-        with closing(Peers(host, run_directory.read_config().cluster)) as peers:
-            peers.add_verifiers(ledger.state.verifiers)
-            return await suspend_collection(peers, ledger.running_names)
-
-    return asyncio.run(send_lease())
 
 
 def _copy_last_step(

@@ -1,5 +1,6 @@
 """The initial weights, the settings and the lineage of a run from `init --from-run`."""
 
+import tempfile
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -12,10 +13,14 @@ from stagewise.deployment.configuration.launch_settings import restore_quorum
 from stagewise.deployment.configuration.run_file import convert_settings, load_config
 from stagewise.deployment.configuration.run_update import replace_history
 from stagewise.deployment.configuration.settings import SettingError, format_value
+from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import read_current_state
-from stagewise.deployment.phases.lineage import Lineage
+from stagewise.deployment.phases.derivation import get_weights_path, read_derivation
+from stagewise.deployment.phases.lineage import Lineage, store_lineage
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.settings import SettingValues, group_sections
+from stagewise.files import STAGING_PREFIX, rename_tree
+from stagewise.protocol.settings import SettingValues, flatten_config, group_sections
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import select_members
 
 CHANGEABLE_KEY_PREFIXES = ("model.vocabulary_size", "model.rotary_")
@@ -29,8 +34,13 @@ class DerivedRun(NamedTuple):
     overrides: list[str]
     """They outrank a run file."""
     lineage: Lineage
-    step_count: int
-    """Of the exported weights."""
+
+
+class Provenance(msgspec.Struct, frozen=True):
+    """The fields of an export's `stagewise.json` that identify its weights."""
+
+    step: int
+    stage_hashes: list[str]
 
 
 def export_initial_weights(
@@ -64,7 +74,44 @@ def export_initial_weights(
         f"model.sequence_length={config.model.sequence_length}",
     )
     config = load_config(overrides=[*overrides, *kept], base=config)
-    return DerivedRun(config, overrides, extend_lineage(source, state, model.step), model.step)
+    return DerivedRun(config, overrides, extend_lineage(source, state, model.step))
+
+
+def update_initial_weights(
+    run_directory: RunDirectory, source: RunDirectory, ended: LedgerState, config: RunConfig
+) -> bool:
+    """Export again if `source` committed or discarded steps before it ended. Return whether so."""
+    from stagewise.deployment.committed_model import PROVENANCE_FILE_NAME
+
+    derivation, checkpoint = read_derivation(run_directory), get_weights_path(run_directory)
+    hashes = [stage.weights_hash for stage in ended.stages if stage]
+    expected = Provenance(ended.committed_step_count, hashes)
+    if not (derivation and derivation.needs_final_weights and hashes):
+        return False
+    if read_provenance(checkpoint) == expected:
+        return False
+    tokenizer_name = derivation.tokenizer_name and str(checkpoint)
+    with tempfile.TemporaryDirectory(prefix=STAGING_PREFIX, dir=run_directory.path) as name:
+        staging, requested = Path(name, checkpoint.name), flatten_config(config)
+        derived = export_initial_weights(source, None, staging, requested, tokenizer_name, False)
+        if read_provenance(staging) != expected:
+            raise DeploymentError(f"{source.path} has changed since its end. Repeat the command.")
+        store_lineage(run_directory, derived.lineage)
+        # The run file names `checkpoint`, so that must always exist. The provenance comes last.
+        for path in sorted(staging.iterdir(), key=lambda path: path.name == PROVENANCE_FILE_NAME):
+            rename_tree(path, checkpoint / path.name)
+    return True
+
+
+def read_provenance(checkpoint: Path) -> Provenance | None:
+    """Return None if the file is missing or damaged."""
+    from stagewise.deployment.committed_model import PROVENANCE_FILE_NAME
+
+    try:
+        content = (checkpoint / PROVENANCE_FILE_NAME).read_bytes()
+        return msgspec.json.decode(content, type=Provenance)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
 
 
 def list_required_overrides(checkpoint: str, seed: int) -> list[str]:

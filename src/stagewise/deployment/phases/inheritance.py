@@ -1,6 +1,6 @@
 """Derives what the next phase inherits from the last state of a run. Pure."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -8,14 +8,17 @@ from stagewise.detection.membership import Member
 from stagewise.detection.state import DetectorState
 from stagewise.detection.worker_record import WorkerRecord, decode_record, encode_record
 from stagewise.protocol.inheritance import Inheritance, StoredMember
+from stagewise.protocol.invitation_ids import compress_ids
 from stagewise.protocol.records import Evidence
 from stagewise.storage.ledger_state import LedgerState
 
 EARLIER_PHASE_PREFIX = "in an earlier phase: "
 
 
-def create_inheritance(state: LedgerState, detectors: Mapping[int, DetectorState]) -> Inheritance:
-    """`detectors` is by stage index."""
+def create_inheritance(
+    state: LedgerState, detectors: Mapping[int, DetectorState], rotated_ids: Iterable[str] = ()
+) -> Inheritance:
+    """`detectors` is by stage index. The tickets of `rotated_ids` are invalid without a record."""
     commit_count = state.committed_step_count + state.discarded_step_count
     members = {
         index: tuple(_shift_member(member, commit_count) for member in detector.members)
@@ -33,7 +36,7 @@ def create_inheritance(state: LedgerState, detectors: Mapping[int, DetectorState
             for worker_id, record in _collect_strikes(state, detectors).items()
         },
         revoked_keys=tuple(sorted(state.revoked_keys)),
-        revoked_invitation_ids=tuple(sorted(state.revoked_invitation_ids)),
+        revoked_invitation_ids=compress_ids(state.revoked_invitation_ids.difference(rotated_ids)),
         bound_invitations=state.bound_invitations,
         trusted_invitations=state.trusted_invitations,
         min_trust_unix_time=max(state.min_trust_unix_time, state.restore_revision),

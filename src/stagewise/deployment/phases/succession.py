@@ -7,47 +7,58 @@ follow. `stagewise start` puts them into the first record of the next phase.
 import asyncio
 import logging
 import tempfile
+import time
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.deployment.access.exclusions import repeat_exclusions
-from stagewise.deployment.access.invitations import copy_invitation_batches
-from stagewise.deployment.control import NoLeaderError, request_change, request_leader_state
+from stagewise.deployment.access.invitations import copy_invitation_batches, list_rotated_ids
+from stagewise.deployment.access.provisioning import provision_bundles
+from stagewise.deployment.control import (
+    REQUEST_TIMEOUT_SECONDS,
+    START_RETRY_SECONDS,
+    NoLeaderError,
+    call_leader,
+    detect_start,
+    request_change,
+    request_leader_state,
+)
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.phases.predecessor import Predecessor, read_predecessor, store_predecessor
-from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.transfers.blob_transfer import transfer_blobs
+from stagewise.deployment.phases.successor import (
+    Successor,
+    find_successor_id,
+    read_successor,
+    store_successor,
+)
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.transfers.blob_transfer import suspend_verifier_collection, transfer_blobs
 from stagewise.protocol.inheritance import MAX_INHERITANCE_BYTES, encode_inheritance
 from stagewise.protocol.records import Succession
-from stagewise.protocol.status import Applied, EndRun
+from stagewise.protocol.status import Applied, EndRun, GetStatus, RunStatus
 from stagewise.storage.files import read_blob
 from stagewise.storage.ledger_state import LedgerState
-
-if TYPE_CHECKING:
-    from stagewise.detection.state import DetectorState
-
-SIZE_MARGIN = 0.9
-"""The check before the end of the run lacks the lists of members, and the last enrolments."""
+from stagewise.transport.authority import save_credentials
 
 logger = logging.getLogger(__name__)
 
 
-def begin_succession(source: RunDirectory, run_directory: RunDirectory, is_forced: bool) -> None:
+def begin_succession(source: RunDirectory, run_directory: RunDirectory, abandoned_id: str) -> None:
     """Check that `source` can hand over its workers, and note it in `run_directory`."""
     source.load_authority()
     state = _request_state(source)
-    _check_successor(state, "", is_forced)
-    size = len(_encode_workers(state, {}))
-    if size > SIZE_MARGIN * MAX_INHERITANCE_BYTES:
-        raise DeploymentError(
-            f"the {len(state.workers):,} enrolments of {source.path} need {size:,} bytes, and the "
-            f"limit is {SIZE_MARGIN * MAX_INHERITANCE_BYTES:,.0f}. Omit --keep-workers."
-        )
+    _check_successor(source, state, "", abandoned_id)
+    _check_inheritance_size(source)
     store_predecessor(run_directory, Predecessor(str(source.path.resolve()), len(state.stages)))
+    # Each step that commits after the export costs a second one.
+    deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+    while state.is_paused and time.monotonic() < deadline:
+        if call_leader(source, GetStatus(), RunStatus).state in ("paused", "finished"):
+            break
+        time.sleep(START_RETRY_SECONDS)
 
 
 def check_stage_count(predecessor: Predecessor, config: RunConfig) -> None:
@@ -58,14 +69,13 @@ def check_stage_count(predecessor: Predecessor, config: RunConfig) -> None:
         )
 
 
-def complete_succession(
-    run_directory: RunDirectory, config: RunConfig, is_forced: bool
+def end_predecessor(
+    run_directory: RunDirectory, predecessor: Predecessor, config: RunConfig, abandoned_id: str
 ) -> LedgerState | None:
-    """End the predecessor, and return its last state. Return None if that is already done."""
-    authority, predecessor = run_directory.load_authority(), read_predecessor(run_directory)
-    if predecessor is None or predecessor.verifiers == config.cluster.verifiers:
+    """Return its last state, or None if `complete_succession` has nothing left to do."""
+    if predecessor.verifiers == config.cluster.verifiers:
         return None
-    source = RunDirectory(Path(predecessor.directory))
+    source, authority = RunDirectory(Path(predecessor.directory)), run_directory.load_authority()
     try:
         state = _request_state(source)
     except DeploymentError as error:
@@ -75,19 +85,37 @@ def complete_succession(
         return None
     if state.run_id != authority.predecessor_id:
         raise DeploymentError(f"{source.path} no longer holds run {authority.predecessor_id}.")
-    _check_successor(state, authority.run_id, is_forced)
+    abandoned = _check_successor(source, state, authority.run_id, abandoned_id)
+    if not (predecessor.inheritance or authority.descends_from(source.load_authority())):
+        # The source's credentials were rotated after an interrupted command had derived these.
+        authority = replace(source.load_authority().create_next_phase(), run_id=authority.run_id)
+        save_credentials(run_directory.get_credentials_directory(OPERATOR_NAME), authority)
+        provision_bundles(run_directory, config)
     if state.succession is None:
         repeat_exclusions(source)
-    request_change(source, EndRun(Succession(authority.run_id, config.cluster.verifiers)), Applied)
-    state = _request_state(source)
-    _check_successor(state, authority.run_id, is_forced=False)
-    inheritance = _encode_workers(state, _fetch_detectors(source, state))
+        _check_inheritance_size(source)
+    if abandoned and (other := read_predecessor(abandoned)):  # `start` refuses it from now on.
+        store_predecessor(abandoned, Predecessor(other.directory, other.stage_count))
+        copy_invitation_batches(abandoned, state, run_directory)
+    succession = Succession(authority.run_id, config.cluster.verifiers)
+    request_change(source, EndRun(succession, abandoned_id), Applied)
+    store_successor(source, Successor(authority.run_id, str(run_directory.path.resolve())))
+    return _request_state(source)
+
+
+def complete_succession(
+    run_directory: RunDirectory, predecessor: Predecessor, config: RunConfig
+) -> None:
+    """Store the workers of the ended predecessor, without which `start` refuses the phase."""
+    source = RunDirectory(Path(predecessor.directory))
+    state, inheritance = _fetch_inheritance(source)
+    if not state.succession or state.succession.run_id != run_directory.load_authority().run_id:
+        raise DeploymentError(f"another command has changed the successor of run {state.run_id}.")
     copy_invitation_batches(source, state, run_directory)
     store_predecessor(
         run_directory,
         replace(predecessor, inheritance=inheritance, verifiers=config.cluster.verifiers),
     )
-    return state
 
 
 def _request_state(source: RunDirectory) -> LedgerState:
@@ -100,32 +128,57 @@ def _request_state(source: RunDirectory) -> LedgerState:
         ) from error
 
 
-def _check_successor(state: LedgerState, run_id: str, is_forced: bool) -> None:
-    if state.succession and state.succession.run_id != run_id and not is_forced:
+def _check_successor(
+    source: RunDirectory, state: LedgerState, run_id: str, abandoned_id: str
+) -> RunDirectory | None:
+    """Refuse a second successor. Return the directory of the abandoned one, if that is known."""
+    if (other_id := find_successor_id(source, state)) in (None, run_id):
+        return None
+    successor, directory = read_successor(source), None
+    if successor and successor.run_id == other_id:
+        directory = RunDirectory(Path(successor.directory))
+        if not directory.list_credential_names() or directory.load_authority().run_id != other_id:
+            directory = None
+    is_started = directory is not None and detect_start(directory)
+    if is_started or other_id != abandoned_id:
+        alternative = "" if is_started else f" If it never started, add --abandon-phase {other_id}."
         raise DeploymentError(
-            f"run {state.run_id} has handed its workers to run {state.succession.run_id}, which "
-            "may have evicted some. Pass the directory of that phase as --workers-from. If it has "
-            "never started, add --allow-outdated."
+            f"run {state.run_id} has handed its workers to run {other_id}, which may have evicted "
+            f"some. Pass {directory.path if directory else 'the directory of that phase'} as "
+            f"--workers-from.{alternative}"
+        )
+    return directory
+
+
+def _check_inheritance_size(source: RunDirectory) -> None:
+    state, inheritance = _fetch_inheritance(source)
+    if len(inheritance) > MAX_INHERITANCE_BYTES:
+        raise DeploymentError(
+            f"the {len(state.workers):,} enrolments and {len(state.revoked_invitation_ids):,} "
+            f"revoked invitations of {source.path} need {len(inheritance):,} bytes, and the limit "
+            f"is {MAX_INHERITANCE_BYTES:,}. Omit --keep-workers, or first run `stagewise "
+            "rotate-credentials`, after which revoked invitations need none."
         )
 
 
-def _encode_workers(state: LedgerState, detectors: dict[int, "DetectorState"]) -> bytes:
+def _fetch_inheritance(source: RunDirectory) -> tuple[LedgerState, bytes]:
     """The detector imports PyTorch, which an `init` without a predecessor does not need."""
     from stagewise.deployment.phases.inheritance import create_inheritance
-
-    return encode_inheritance(create_inheritance(state, detectors))
-
-
-def _fetch_detectors(source: RunDirectory, state: LedgerState) -> dict[int, "DetectorState"]:
     from stagewise.detection.state import decode_state
 
-    blob_ids = {index: blob_id for index, blob_id in enumerate(state.detectors) if blob_id}
+    lease_id = suspend_verifier_collection(source)  # Each commit replaces the detector states.
     with open_ledger(source) as ledger:
-        verifiers = ledger.running_names, state.verifiers
+        state = _request_state(source)
+    blob_ids = {index: blob_id for index, blob_id in enumerate(state.detectors) if blob_id}
     with tempfile.TemporaryDirectory() as name:
         directories = source.list_node_directories("verifier"), Path(name)
-        asyncio.run(transfer_blobs(source, list(blob_ids.values()), *directories, *verifiers))
-        return {
+        verifiers = ledger.running_names, state.verifiers
+        asyncio.run(
+            transfer_blobs(source, [*blob_ids.values()], *directories, *verifiers, lease_id)
+        )
+        detectors = {
             index: decode_state(read_blob(Path(name), blob_id) or b"")
             for index, blob_id in blob_ids.items()
         }
+    inheritance = create_inheritance(state, detectors, list_rotated_ids(source, state))
+    return state, encode_inheritance(inheritance)

@@ -6,8 +6,9 @@ import shutil
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
-from stagewise.deployment.transfers.blob_lease import lease_blobs
+from stagewise.deployment.transfers.blob_lease import lease_blobs, suspend_collection
 from stagewise.deployment.transfers.object_store import Location
 from stagewise.files import create_directory, sync_descriptor, sync_directory
 from stagewise.protocol.records import BlobId
@@ -55,6 +56,19 @@ async def transfer_blobs(
                 await asyncio.to_thread(on_blob, blob_id)
     finally:
         peers.close()
+
+
+def suspend_verifier_collection(run_directory: RunDirectory) -> str:
+    """Return the ID of a lease on the blobs of every ledger state that is read from now on."""
+    with open_ledger(run_directory) as ledger:
+        host = create_host(run_directory.path, run_directory.load_any_credentials())
+
+    async def send_lease() -> str:
+        with contextlib.closing(Peers(host, run_directory.read_config().cluster)) as peers:
+            peers.add_verifiers(ledger.state.verifiers)
+            return await suspend_collection(peers, ledger.running_names)
+
+    return asyncio.run(send_lease())
 
 
 def _copy_durably(directory: Location, name: str, destination: Path) -> None:

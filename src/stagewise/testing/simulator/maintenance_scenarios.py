@@ -113,8 +113,6 @@ class RemovalSimulation(EpisodeSimulation):
 class RotationSimulation(EpisodeSimulation):
     """The nodes restart with new credentials one by one. Workers keep their old invitations."""
 
-    _rotation_step_count: int | None = None
-
     async def run_episode(self) -> None:
         cluster, generator = self.cluster, self.world.random
         await self._wait_for_progress(
@@ -134,15 +132,7 @@ class RotationSimulation(EpisodeSimulation):
                 (await self._inject_fault(fault, RECOVERY_TRIGGER_LABELS))()
             generator.choice([machine.kill_process, machine.cut_power])()
             machine.start_process()
-        self._rotation_step_count = len(self.timeline.all_steps)
         await self.require_commits(2)
         if len(self.timeline.identities) != len(cluster.workers):
             raise ViolationError("P3", "a worker enrolled with an outdated invitation")
         cluster.add_worker(self.scenario, generator.randrange(len(cluster.stage_workers)))
-
-    def _are_receipts_missing(self) -> bool:
-        """A rotation invalidates the workers' receipts, so the operator runs `status`."""
-        return (
-            self._rotation_step_count == len(self.timeline.all_steps)
-            or super()._are_receipts_missing()
-        )

@@ -1,0 +1,132 @@
+"""`init --keep-workers` beside training, other commands and interruptions."""
+
+import json
+import re
+import shutil
+
+import pytest
+
+from stagewise.deployment.access import provisioning
+from stagewise.deployment.phases import derived_run, succession
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.inheritance import MAX_INHERITANCE_BYTES
+from tests.cluster import invoke_command, run_command
+from tests.deployment.machines import Machines, wait_until
+from tests.deployment.test_credentials import install_credentials
+from tests.deployment.test_phases import fail_like_a_kill, get_workers, start_phase
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path, 2) as machines:
+        machines.start_run()
+        for name in ("first", "second"):
+            machines.start_worker(name, machines.create_invitation(), f"--name={name}")
+        machines.wait_for_more_steps(2)
+        yield machines
+
+
+def create_command(machines, name, source=None):
+    return "init", machines.root / name, "--from-run", source or machines.operator, "--keep-workers"
+
+
+def interrupt_command(monkeypatch, module, function_name, command):
+    with monkeypatch.context() as patch:
+        patch.setattr(module, function_name, fail_like_a_kill)
+        invoke_command(*command, expected_status=9)
+
+
+def read_provenance(directory):
+    return json.loads((directory / "stagewise.json").read_text())
+
+
+def test_next_phase_has_the_last_step_and_the_current_credentials(machines, monkeypatch):
+    first, second = machines.operator, machines.root / "second-run"
+    command = *create_command(machines, second.name), "--set=model.vocabulary_size=288"
+    interrupt_command(monkeypatch, provisioning, "save_credentials", command)
+    assert (second / "run.toml").exists()
+    interrupt_command(monkeypatch, succession, "request_change", command)
+    other_step = invoke_command(*command, "--from-step=1", expected_status=1)
+    assert "already holds a run" in other_step
+
+    rotated_invitation = machines.create_invitation()
+    invoke_command("rotate-credentials", first)
+    for name in machines.names:
+        install_credentials(machines, name)
+    machines.wait_for_more_steps(3)
+    interrupt_command(monkeypatch, derived_run, "rename_tree", command)
+    assert "to complete it" in invoke_command("start", second, expected_status=1)
+    invoke_command("init", second)
+    invoke_command(*command)
+    invoke_command("export", first, "--output", machines.root / "last")
+    provenance = read_provenance(second / "initial-weights")
+    assert provenance == read_provenance(machines.root / "last")
+    assert provenance["step"] == machines.get_status()["committed_step_count"]
+
+    machines.kill_nodes()
+    start_phase(machines, second)
+    machines.start_worker("rotated", rotated_invitation)
+    assert machines.wait_for_more_steps(2)["settings"]["model.vocabulary_size"] == 288
+    assert machines.processes["rotated"].wait()
+    assert "not valid for this run" in machines.read_output("rotated")
+
+
+def test_ended_run_has_one_successor_and_issues_nothing(machines, monkeypatch):
+    first, root = machines.operator, machines.root
+    copy = shutil.copytree(first, root / "copy")
+    invoke_command("invite", first, "--count=70000", "--label=forum")
+    invoke_command("revoke", "--label=forum", first)
+    with monkeypatch.context() as patch:
+        patch.setattr(succession, "MAX_INHERITANCE_BYTES", 100)
+        assert "70,000 revoked" in invoke_command(*create_command(machines, "a"), expected_status=1)
+    machines.wait_for_more_steps(1)
+
+    def request_after_other_command(*arguments, request_change=succession.request_change):
+        run_command(*create_command(machines, "winner"))
+        return request_change(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(succession, "request_change", request_after_other_command)
+        output = invoke_command(*create_command(machines, "loser", copy), expected_status=1)
+    winner_id = RunDirectory(root / "winner").load_authority().run_id
+    assert f"continue in run {winner_id}" in output
+    assert (root / "winner/predecessor.json").stat().st_size < MAX_INHERITANCE_BYTES / 100
+    invoke_command("start", root / "loser", expected_status=1)
+    for command in ("invite", "rotate-credentials"):
+        output = invoke_command(command, copy, expected_status=1)
+        assert "has ended" in output and "stagewise1-" not in output
+
+    command = create_command(machines, "replacement")
+    output = invoke_command(*command, "--allow-outdated", expected_status=1)
+    invoke_command(*command, *re.search(r"(--abandon-phase) (\w+)", output).groups())
+    invoke_command("start", root / "winner", expected_status=1)
+    invoke_command("init", root / "winner", expected_status=1)
+
+    replacement_id = RunDirectory(root / "replacement").load_authority().run_id
+    RunDirectory(root / "replacement").mark_started()
+    command = *create_command(machines, "late"), "--abandon-phase", replacement_id
+    assert "replacement as --workers-from" in invoke_command(*command, expected_status=1)
+    machines.kill_nodes()
+    for command in ("invite", "rotate-credentials"):
+        assert "has ended" in invoke_command(command, first, expected_status=1)
+
+
+def test_worker_that_joined_after_the_backup_enrols_in_the_next_phase(machines):
+    root, invitation = machines.root, machines.create_invitation()
+    invoke_command("backup", machines.operator, "--output", root / "backup")
+    machines.start_worker("late", invitation, "--name=late")
+    wait_until(lambda: (root / "late/verifiers.json").exists())
+    machines.kill_nodes("late", *machines.names)
+    machines.copy_bundles()
+    invoke_command("restore", root / "backup", root / "verifier-0")
+    machines.start_nodes()
+    invoke_command("resume", machines.operator)
+    machines.wait_for_more_steps(1)
+    invoke_command(*create_command(machines, "second-run"))
+    machines.kill_nodes()
+    start_phase(machines, root / "second-run")
+    machines.start_worker("late", invitation, "--name=late")
+    machines.wait_for_status(
+        lambda status: "late" in get_workers(status) or "has lost" in machines.read_output("late")
+    )
+    assert "late" in get_workers(machines.get_status())
