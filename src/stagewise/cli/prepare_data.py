@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 import click
 
 from stagewise.cli.options import OUTPUT_FILE, LocalPath
-from stagewise.data.directory_contents import check_omitted_directories
+from stagewise.data.directory_contents import check_mixed_splits, check_omitted_directories
 from stagewise.data.documents import ReadOptions, find_document_files
 
 if TYPE_CHECKING:
@@ -118,6 +118,7 @@ def _find_input_files(inputs: tuple[str, ...], options: ReadOptions) -> list[Pat
     files: dict[Path, Path] = {}
     for path in inputs:
         selected, skipped = find_document_files(path, options)
+        check_mixed_splits(path, selected)
         check_omitted_directories(path, selected)
         files |= {file.resolve(): file for file in selected}
         if skipped:

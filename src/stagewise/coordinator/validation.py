@@ -6,7 +6,7 @@ from collections.abc import Container, Sequence
 import numpy as np
 
 from stagewise.config import RunConfig
-from stagewise.model.labels import compute_loss_divisor
+from stagewise.model.labels import compute_mean_loss
 from stagewise.protocol.records import Validation
 from stagewise.protocol.trusted import ReduceReport
 
@@ -28,13 +28,13 @@ def create_validation(
     """Average the scheduled samples, or return None unless every stage confirmed all of them.
 
     A worker can cause any sample of its share to fail, and so could bias the mean of the others.
-    With the `labels` of all microbatches, the mean is over the counted tokens.
+    With the `labels` of all microbatches, the mean is over the counted tokens, if there are any.
     """
     if any(key in evicted_ids for report in reports for key in report.held_out_worker_ids):
         return None
     scheduled = min((report.scheduled_held_out for report in reports), key=len)
     if not scheduled or any(scheduled - report.held_out_losses.keys() for report in reports):
         return None
-    divisor = len(scheduled) if labels is None else compute_loss_divisor(labels[scheduled])
-    loss = math.fsum(reports[-1].held_out_losses[index] for index in scheduled) / divisor
-    return Validation(weight_version, loss, len(scheduled))
+    total = math.fsum(reports[-1].held_out_losses[index] for index in scheduled)
+    loss = total / len(scheduled) if labels is None else compute_mean_loss(total, labels[scheduled])
+    return None if loss is None else Validation(weight_version, loss, len(scheduled))

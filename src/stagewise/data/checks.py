@@ -1,7 +1,9 @@
 """Checks a run's data completely before the run starts, and finds the run's tokenizer."""
 
 import contextlib
-from collections.abc import Callable, Container
+import itertools
+from collections.abc import Callable, Container, Iterator, Sequence
+from pathlib import Path
 
 from stagewise.config import RunConfig
 from stagewise.data.directory_contents import (
@@ -26,12 +28,14 @@ from stagewise.data.tokenizer import (
     BYTES_NAME,
     ByteTokenizer,
     Tokenizer,
+    hash_chat_template,
     hash_encoding,
     load_checkpoint_tokenizer,
     load_tokenizer,
 )
 from stagewise.data.version import has_changed_token
-from stagewise.protocol.data_records import DataVersion
+from stagewise.model.errors import CheckpointError
+from stagewise.protocol.data_records import MAX_ADDED_TOKEN_COUNT, DataVersion
 
 SCAN_TOKEN_COUNT = 1 << 20
 MAX_UNUSED_FRACTION = 0.1
@@ -46,14 +50,8 @@ def check_data(
     Token files without metadata are scanned in full, so this is for data that is new to a run. A
     restarting coordinator needs only the checks of `Sampler`.
     """
-    for path in (source.path for source in config.data.sources):
-        token_files = find_token_files(path, config.data.reader_version)
-        files = token_files or find_document_files(path, get_read_options(config))[0]
-        check_evaluation_data(path, files)
-        if token_files:
-            check_omitted_documents(path, token_files)
-        check_omitted_directories(path, files)
-        check_repeated_files(path, files)
+    for source_config in config.data.sources:
+        check_evaluation_data(source_config.path, check_source_files(source_config.path, config))
     sampler = open_sampler(config)
     shards = [shard for source in sampler.sources for shard in source.shards]
     check_tokenizers(config, shards)
@@ -67,22 +65,89 @@ def check_data(
     return sampler
 
 
-def find_run_tokenizer(config: RunConfig, text_paths: Container[str] = ()) -> Tokenizer | None:
-    """Returns the tokenizer of the checkpoint, else that of the data, or None if it is unknown.
+def check_source_files(path: str, config: RunConfig) -> list[Path]:
+    """Returns the files that the source `path` reads, unless it omits or repeats some."""
+    token_files = find_token_files(path, config.data.reader_version)
+    files = token_files or find_document_files(path, get_read_options(config))[0]
+    if token_files:
+        check_omitted_documents(path, token_files)
+    check_omitted_directories(path, files)
+    check_repeated_files(path, files)
+    return files
 
-    The sources in `text_paths` are known to be text, and need not exist.
+
+def find_run_tokenizer(
+    config: RunConfig, text_paths: Container[str] = (), trained: Sequence[DataVersion] = ()
+) -> Tokenizer | None:
+    """Returns the tokenizer of the checkpoint or of the data, or None if it is unknown.
+
+    It prefers one with the tokens and the chat template of `trained`, the revisions on which the
+    weights have trained, and has the end token of their text. The sources in `text_paths` are known
+    to be text, and need not exist.
     """
-    if tokenizer := load_checkpoint_tokenizer(config.model.checkpoint):
-        return tokenizer
-    token_files = [
-        file
-        for source in config.data.sources
-        if source.path not in text_paths
-        for file in find_token_files(source.path, config.data.reader_version)
-    ]
-    for metadata in filter(None, map(read_metadata, token_files)):
-        return load_tokenizer(metadata.tokenizer, end_token=metadata.end_token_id)
-    return None if token_files else ByteTokenizer()
+    metadata = sorted(_read_all_metadata(config), key=lambda item: bool(item.counted_token_count))
+    if (default := load_checkpoint_tokenizer(config.model.checkpoint)) is None:
+        if not metadata:
+            paths = [item.path for item in config.data.sources if item.path not in text_paths]
+            has_token_files = any(
+                find_token_files(path, config.data.reader_version) for path in paths
+            )
+            return None if has_token_files else ByteTokenizer()
+        default = load_tokenizer(metadata[0].tokenizer, metadata[0].end_token_id)
+    candidates = itertools.chain([default], _load_data_tokenizers(metadata, default))
+    tokenizer = next(
+        (item for item in candidates if not describe_missing_part(config, trained, item)), default
+    )
+    text_ids = [item.end_token_id for item in metadata if not item.counted_token_count]
+    end_token_ids = (trained[-1].end_token_ids if trained else ()) or text_ids
+    if preferred_ids := [
+        key for key in (*text_ids, tokenizer.end_token_id, *end_token_ids) if key in end_token_ids
+    ]:
+        tokenizer.end_token_id = preferred_ids[0]
+    return tokenizer
+
+
+def find_missing_token(trained: Sequence[DataVersion], tokenizer: Tokenizer) -> int | None:
+    """Returns the ID of an added token of the training data that `tokenizer` lacks."""
+    token_ids = {key for version in trained for key, _ in version.added_token_hashes}
+    return min(token_ids - tokenizer.added_tokens.keys(), default=None)
+
+
+def describe_missing_part(
+    config: RunConfig, trained: Sequence[DataVersion], tokenizer: Tokenizer
+) -> str | None:
+    """Names an added token or the chat template of the training data that `tokenizer` lacks."""
+    if (token_id := find_missing_token(trained, tokenizer)) is not None:
+        return f"the added token with ID {token_id}"
+    hashes: set[str | None] = set()
+    for version in trained:
+        hashes = set(version.chat_template_hashes) or hashes
+    if not hashes:  # Releases up to 0.6.0 recorded only the name of the tokenizer.
+        conversations = [item for item in _read_all_metadata(config) if item.counted_token_count]
+        hashes = {item.chat_template_hash for item in conversations} - {None} or {
+            hash_chat_template(item) for item in _load_data_tokenizers(conversations, tokenizer)
+        }
+    return "the chat template" if hashes and hash_chat_template(tokenizer) not in hashes else None
+
+
+def count_known_tokens(
+    config: RunConfig, text_paths: Container[str], recorded: DataVersion | None
+) -> int | None:
+    """Returns the ID from which no token has been trained, or None if that is unknown."""
+    if recorded and (
+        recorded.has_foreign_tokens or len(recorded.added_token_hashes) >= MAX_ADDED_TOKEN_COUNT
+    ):
+        return None
+    counts = [item.vocabulary_size for item in _read_all_metadata(config) if item.vocabulary_size]
+    if config.model.checkpoint is not None or not counts:
+        with contextlib.suppress(CheckpointError, DataError):
+            if config.model.checkpoint is None:
+                tokenizer = find_run_tokenizer(config, text_paths)
+            else:
+                tokenizer = load_checkpoint_tokenizer(config.model.checkpoint)
+            counts = [tokenizer.vocabulary_size] if tokenizer else []
+    added_counts = [key + 1 for key, _ in recorded.added_token_hashes] if recorded else []
+    return max(counts + added_counts) if counts else None
 
 
 def match_data_tokenizer(
@@ -92,12 +157,7 @@ def match_data_tokenizer(
 
     The token files supply what `recorded` lacks, unless they have been deleted.
     """
-    metadata: list[TokenFileMetadata] = []
-    for source in config.data.sources:
-        with contextlib.suppress(DataError):
-            metadata += filter(
-                None, map(read_metadata, find_token_files(source.path, config.data.reader_version))
-            )
+    metadata = _read_all_metadata(config)
     fingerprints = {item.tokenizer_fingerprint for item in metadata}
     end_token_ids = tuple(dict.fromkeys(item.end_token_id for item in metadata))
     if recorded and recorded.known_tokenizer_fingerprint:
@@ -125,6 +185,30 @@ def match_data_tokenizer(
             "training data. Give the original one with --tokenizer."
         )
     return end_token_ids or (tokenizer.end_token_id,)
+
+
+def _read_all_metadata(config: RunConfig) -> list[TokenFileMetadata]:
+    """Omits the token files that have been moved or deleted."""
+    metadata: list[TokenFileMetadata] = []
+    for source in config.data.sources:
+        with contextlib.suppress(DataError):
+            metadata += filter(
+                None, map(read_metadata, find_token_files(source.path, config.data.reader_version))
+            )
+    return metadata
+
+
+def _load_data_tokenizers(
+    metadata: Sequence[TokenFileMetadata], similar: Tokenizer
+) -> Iterator[Tokenizer]:
+    """Yields those that still exist, and have the vocabulary of `similar`."""
+    for name, end_token_id in {item.tokenizer: item.end_token_id for item in metadata}.items():
+        try:
+            tokenizer = load_tokenizer(name, end_token_id)
+        except (CheckpointError, DataError):
+            continue
+        if tokenizer.fingerprint == similar.fingerprint:
+            yield tokenizer
 
 
 def _check_short_files(source: Source, sequence_length: int) -> None:

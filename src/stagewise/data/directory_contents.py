@@ -22,14 +22,22 @@ DESCRIPTION_FILE_PATTERN = re.compile(r"readme.*|licen[cs]e.*|merges\.txt|vocab\
 
 def check_evaluation_data(path: str, files: list[Path]) -> None:
     """`files` are those that the source `path` reads. A pattern selects its files on purpose."""
-    directory = Path(os.path.expanduser(path))
-    for file in files if directory.is_dir() else ():
-        name = file.relative_to(directory) if file.is_relative_to(directory) else Path(file.name)
-        if _is_held_out(Path(str(name).lower())):
-            raise DataError(
-                f"{path} contains {name}, which appears to be evaluation data. Select the "
-                f"training files with a pattern, such as '{path}/*train*{name.suffix}'."
-            )
+    for name in filter(_is_held_out, _list_relative_names(path, files)):
+        raise DataError(
+            f"{path} contains {name}, which appears to be evaluation data. Select the "
+            f"training files with a pattern, such as '{path}/*train*{name.suffix}'."
+        )
+
+
+def check_mixed_splits(path: str, files: list[Path]) -> None:
+    """Unlike `check_evaluation_data`, accepts a directory that has only evaluation data."""
+    names = _list_relative_names(path, files)
+    held_out = next(filter(_is_held_out, names), None)
+    if held_out and (other := next(itertools.filterfalse(_is_held_out, names), None)):
+        raise DataError(
+            f"{path} contains both {held_out}, which appears to be evaluation data, and {other}. "
+            f"Name one split's files, or select them with a pattern such as '{path}/*train*'."
+        )
 
 
 def check_omitted_documents(path: str, token_files: list[Path]) -> None:
@@ -75,8 +83,17 @@ def check_repeated_files(path: str, files: list[Path]) -> None:
             )
 
 
+def _list_relative_names(path: str, files: list[Path]) -> list[Path]:
+    directory = Path(os.path.expanduser(path))
+    return [
+        file.relative_to(directory) if file.is_relative_to(directory) else Path(file.name)
+        for file in (files if directory.is_dir() else ())
+    ]
+
+
 def _is_held_out(name: Path) -> bool:
     """The name of a text file is often a title, so only a whole part of it counts."""
+    name = Path(str(name).lower())
     if any(map(HELD_OUT_NAME_PATTERN.fullmatch, re.split(r"[./=]", name.as_posix()))):
         return True
     return get_format_suffix(name) != ".txt" and bool(HELD_OUT_FILE_PATTERN.search(name.stem))

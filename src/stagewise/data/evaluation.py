@@ -8,7 +8,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from stagewise.config import DataConfig, DataSource, RunConfig, TrainingConfig
-from stagewise.data.checks import check_tokenizers
+from stagewise.data.checks import check_source_files, check_tokenizers
+from stagewise.data.directory_contents import check_mixed_splits
 from stagewise.data.documents import ReadOptions, find_document_files
 from stagewise.data.errors import DataError
 from stagewise.data.preparation import prepare_token_file
@@ -27,8 +28,12 @@ def read_evaluation_samples(
     find_tokenizer: Callable[[], Tokenizer | None],
 ) -> np.ndarray:
     """Returns distinct samples from all of `path`. They do not depend on `training.seed`."""
-    data = DataConfig(sources=(DataSource(path=path),), validation_fraction=0)
+    sources, reader_version = (DataSource(path=path),), DataConfig().reader_version
+    data = replace(
+        config.data, sources=sources, validation_fraction=0, reader_version=reader_version
+    )
     config, token_files = replace(config, data=data, training=TrainingConfig()), {}
+    check_mixed_splits(path, check_source_files(path, config))
     with tempfile.TemporaryDirectory() as directory:
         if not find_token_files(path):
             if (tokenizer := find_tokenizer()) is None:

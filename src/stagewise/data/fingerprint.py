@@ -62,6 +62,9 @@ def compute_data_version(config: RunConfig, splitters: list[SourceSplitter]) -> 
         has_foreign_tokens=len(metadata) < len(shards)
         and config.model.vocabulary_size > ByteTokenizer.vocabulary_size,
         encoding_hash=next((item.encoding_hash for item in metadata if item.encoding_hash), ""),
+        chat_template_hashes=tuple(
+            sorted({item.chat_template_hash or "" for item in metadata} - {""})
+        ),
         added_token_hashes=tuple(
             (token_id, hash_added_token(text))
             for token_id, text in sorted(added_tokens)[:MAX_ADDED_TOKEN_COUNT]

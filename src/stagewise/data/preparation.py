@@ -20,7 +20,7 @@ from stagewise.data.conversations import read_conversations
 from stagewise.data.documents import Fragment, ReadOptions, read_fragments
 from stagewise.data.errors import DataError
 from stagewise.data.token_files import write_megatron_index
-from stagewise.data.tokenizer import EncodedBatch, Tokenizer, hash_encoding
+from stagewise.data.tokenizer import EncodedBatch, Tokenizer, hash_chat_template, hash_encoding
 from stagewise.files import create_directory, rename_tree, sync_tree
 from stagewise.model.labels import get_token_ids, mark_counted
 
@@ -57,6 +57,8 @@ class TokenFileMetadata(msgspec.Struct, frozen=True):
     added_word_ids: tuple[int, ...] | None = None
     """The tokenizer's size, and those of `added_tokens` that ordinary text can produce. Releases up
     to 0.6.0 recorded neither."""
+    chat_template_hash: str | None = None
+    """Of a file of conversations. Releases up to 0.6.0 did not record it."""
 
 
 def read_metadata(token_file: Path) -> TokenFileMetadata | None:
@@ -146,7 +148,11 @@ def _write_conversations(
     batches = _batch_items(conversations, lambda item: item.character_count)
     encoded = _encode_batches(batches, encoder.encode_conversations)
     metadata = _write_tokens(encoded, tokenizer, token_file, on_progress, TOKEN_TYPE)
-    return msgspec.structs.replace(metadata, end_token_id=encoder.end_token_id)
+    return msgspec.structs.replace(
+        metadata,
+        end_token_id=encoder.end_token_id,
+        chat_template_hash=hash_chat_template(tokenizer),
+    )
 
 
 def _write_tokens(

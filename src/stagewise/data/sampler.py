@@ -4,8 +4,8 @@ The ledger's data cursor is therefore one integer, and a requeued sample, a stan
 a single-process reference run all read the same tokens.
 
 A sample is a window of `sequence_length + 1` tokens: the inputs and, shifted by one, the labels.
-Consecutive windows share one token, so each token is a label once in a pass. No training window
-touches the held-out part.
+Consecutive windows share one token or begin at a conversation, so each token counts at most once
+in a pass. No training window touches the held-out part.
 """
 
 from collections.abc import Sequence
@@ -24,7 +24,7 @@ from stagewise.data.permutation import permute_indices
 from stagewise.data.source_splitter import create_splitters
 from stagewise.data.sources import TextTokenFiles, open_sources
 from stagewise.data.windows import Windows
-from stagewise.model.labels import DOCUMENT_START_FLAG, UNCOUNTED_FLAG
+from stagewise.model.labels import DOCUMENT_START_FLAG, UNCOUNTED_FLAG, mark_counted
 from stagewise.protocol.data_records import DataPeriod, MixtureSummary
 
 
@@ -64,7 +64,9 @@ class Sampler:
         for index, clean in enumerate(find_clean_keys(current, trained, texts)):
             splitter, split = pairs[index]
             try:
-                held_out[index] = splitter.get_held_out_windows(split, clean, trained_keys)
+                windows = splitter.get_held_out_windows(split, clean, trained_keys)
+                has_flags = any(shard.has_flags for shard in splitter.source.shards)
+                held_out[index] = self._select_counted_windows(windows) if has_flags else windows
             except NoHeldOutDataError as error:
                 causes[self.sources[index].name] = str(error)
         self._periods, self._held_out, self._omission_causes = list(periods), held_out, causes
@@ -148,14 +150,27 @@ class Sampler:
         split = replace(self._periods[-1].summaries[source_index].split, fraction=fraction)
         return self._splitters[source_index].get_training_windows(split)
 
+    def _select_counted_windows(self, windows: Windows) -> Windows:
+        indices = [
+            index
+            for index in range(len(windows))
+            if mark_counted(self._read_indices([windows], [index])[0, 1:]).any()
+        ]
+        if not indices:
+            raise NoHeldOutDataError("no reply is in its held-out samples, so no token would count")
+        return windows.select_windows(indices)
+
     def _read_windows(self, requests: list[tuple[Windows, int, str]]) -> np.ndarray:
         """Each request has the position in a pass, and the key of that pass's permutation."""
-        model = self._config.model
-        samples = np.empty((len(requests), model.sequence_length + 1), np.int64)
         if not requests:
-            return samples
+            return self._read_indices([], [])
         selected, positions, keys = zip(*requests, strict=True)
         indices = permute_indices(np.array(positions), list(map(len, selected)), keys).tolist()
+        return self._read_indices(selected, indices)
+
+    def _read_indices(self, selected: Sequence[Windows], indices: list[int]) -> np.ndarray:
+        model = self._config.model
+        samples = np.empty((len(indices), model.sequence_length + 1), np.int64)
         windows = list(map(Windows.locate_window, selected, indices))
         for file in dict.fromkeys(shard.file for parts in windows for shard, _ in parts):
             if file is not None:
@@ -166,6 +181,10 @@ class Sampler:
         for row in np.flatnonzero(((samples < 0) | (samples >= model.vocabulary_size)).any(1)):
             for shard, part in windows[row]:
                 shard.check_range(part, model.vocabulary_size)
+        for sample, length in zip(
+            samples, map(Windows.get_counted_length, selected, indices), strict=True
+        ):
+            sample[length:] |= UNCOUNTED_FLAG
         if self._config.data.mask_documents:
             for sample, parts in zip(samples, windows, strict=True):
                 is_start = np.concatenate(

@@ -95,13 +95,18 @@ class Shard:
     metadata: TokenFileMetadata | None
     """None for a token file from another tool, whose tokenizer is unknown."""
     content_hash: str
-    """Of the tokens and the document boundaries."""
+    """Of the tokens, the document boundaries and `packs_documents`."""
     file: MappedFile | None = None
     index: MegatronIndex | None = None
 
     @property
     def has_flags(self) -> bool:
         return self.metadata is not None and self.metadata.counted_token_count is not None
+
+    @property
+    def packs_documents(self) -> bool:
+        """Whether samples begin at its documents. Files of release 0.6.0 keep their samples."""
+        return self.metadata is not None and self.metadata.chat_template_hash is not None
 
     @property
     def vocabulary_size(self) -> int:
@@ -194,6 +199,10 @@ def open_sources(config: RunConfig, text_token_files: TextTokenFiles) -> list[So
                     f"data.mask_documents = true, but {shard.name} has no document boundaries. Use "
                     "text, or token files with an .idx as `stagewise prepare-data` writes them."
                 )
+    # Each sample then reads an index. Its map outlasts a move, but holds a second descriptor.
+    shard_count = sum(len(item.shards) for item in sources)
+    if config.data.mask_documents and shard_count <= raise_open_file_limit() // 4:
+        return [replace(item, shards=list(map(Shard.map_index, item.shards))) for item in sources]
     return sources
 
 
@@ -266,7 +275,8 @@ def _open_token_shard(path: Path) -> Shard:
     tokens, index = open_token_file(target), open_index(target)
     file = MappedFile(path, tokens)
     content_hash = file.content_hash + (index.compute_hash() if index else "")
-    return Shard(str(path), tokens, read_metadata(path), content_hash, file, index)
+    shard = Shard(str(path), tokens, read_metadata(path), content_hash, file, index)
+    return replace(shard, content_hash=content_hash + "packed") if shard.packs_documents else shard
 
 
 def _tokenize_files(

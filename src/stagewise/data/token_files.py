@@ -7,6 +7,7 @@ format records the token count, the file size must match it exactly.
 
 import bisect
 import copy
+import os
 import struct
 import tokenize
 from pathlib import Path
@@ -37,11 +38,12 @@ PADDING_BLOCK_LENGTH = 4096
 
 
 class MegatronIndex:
-    """A `.idx` file. It is mapped only during a call, because a map holds a file descriptor."""
+    """A `.idx` file. A map holds a file descriptor, so by default it lasts only for a call."""
 
     def __init__(self, path: Path) -> None:
         self._path, self._status = path, path.stat()
         self._content: np.ndarray | None = None
+        self._hash: str | None = None
         with path.open("rb") as file:
             header = file.read(MEGATRON_HEADER.size)
         if len(header) < MEGATRON_HEADER.size or not header.startswith(MEGATRON_MAGIC):
@@ -56,17 +58,14 @@ class MegatronIndex:
         self._sequence_count, self._entry_count = sequence_count, entry_count
         self.token_count = 0
         if sequence_count:
-            lengths, byte_offsets, _ = self._map_arrays()
+            lengths, byte_offsets, _ = self._split_content(self._map_file())
             self.token_count = byte_offsets.item(-1) // self.dtype.itemsize + lengths.item(-1)
 
     def compute_hash(self) -> str:
         """Omits the byte offsets, which depend on the dtype."""
-
-        def hash_arrays() -> bytes:
-            lengths, _, first_sequences = (item.view("u1").data for item in self._map_arrays())
-            return blake3(lengths).update(first_sequences).digest()
-
-        return compute_cached_by_status(hash_arrays, self._status, "boundaries").hex()
+        if self._hash is None:
+            self._hash = self._hash_content(self._map_file(), self._status)
+        return self._hash
 
     def create_mapped_copy(self) -> Self:
         """Returns an index that keeps its map, so it is faster and outlasts a deletion."""
@@ -76,7 +75,7 @@ class MegatronIndex:
 
     def find_document_boundaries(self, start: int, stop: int) -> np.ndarray:
         """Returns sorted token offsets, which include both ends of each document in the range."""
-        _, byte_offsets, first_sequences = self._map_arrays()
+        _, byte_offsets, first_sequences = self._split_content(self._map_file())
         # The arrays are unaligned, so `searchsorted` would copy them.
         low, high = (
             bisect.bisect_left(first_sequences, bisect.bisect_right(byte_offsets, offset))
@@ -88,16 +87,34 @@ class MegatronIndex:
         return np.union1d(offsets.clip(0, self.token_count), [0, self.token_count])
 
     def _map_file(self) -> np.ndarray:
-        if self._content is not None:
+        """Raises `DataError` if the boundaries have changed, but not for other file metadata."""
+        try:
+            status = self._path.stat()
+            content = np.memmap(self._path, "u1", "r") if self._content is None else self._content
+        except (OSError, ValueError) as error:  # An empty file gives `ValueError`.
+            if self._content is None:
+                raise DataError(f"{self._path} cannot be read any more: {error}") from error
             return self._content
-        marker = get_change_marker(self._status)
-        if not self._path.exists() or get_change_marker(self._path.stat()) != marker:
-            raise DataError(f"{self._path} was modified while the run was reading it. Restart.")
-        return np.memmap(self._path, "u1", "r", MEGATRON_HEADER.size)
+        if content is self._content and not os.path.samestat(status, self._status):
+            return content  # The map has the original file.
+        if get_change_marker(status) != get_change_marker(self._status):
+            if status.st_size != self._status.st_size or (
+                self._hash and self._hash != self._hash_content(content, status)
+            ):
+                raise DataError(f"{self._path} was modified while the run was reading it. Restart.")
+            self._status = status
+        return content
 
-    def _map_arrays(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    def _hash_content(self, content: np.ndarray, status: os.stat_result) -> str:
+        def hash_arrays() -> bytes:
+            lengths, _, first_sequences = (a.view("u1").data for a in self._split_content(content))
+            return blake3(lengths).update(first_sequences).digest()
+
+        return compute_cached_by_status(hash_arrays, status, "boundaries").hex()
+
+    def _split_content(self, content: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Returns the sequences' lengths and byte offsets, and each document's first sequence."""
-        content, count = self._map_file(), self._sequence_count
+        content, count = content[MEGATRON_HEADER.size :], self._sequence_count
         return (
             np.frombuffer(content, "<i4", count),
             np.frombuffer(content, "<i8", count, 4 * count),

@@ -5,6 +5,7 @@ that data and checkpoints with different tokenizers are refused instead of being
 """
 
 import contextlib
+import functools
 import hashlib
 import itertools
 import json
@@ -112,6 +113,15 @@ def hash_encoding(tokenizer: Tokenizer) -> str:
     except Exception:  # The library raises the base class if a character has no token.
         return ""
     return hashlib.sha256(tokens.astype("<i4").tobytes()).hexdigest()
+
+
+def hash_chat_template(tokenizer: Tokenizer) -> str | None:
+    """Returns None if the tokenizer has no chat template."""
+    if not isinstance(tokenizer, HuggingFaceTokenizer):
+        return None
+    if not (template := tokenizer.load_with_transformers().chat_template):
+        return None
+    return hashlib.sha256(json.dumps(template, sort_keys=True).encode()).hexdigest()
 
 
 class ByteTokenizer:
@@ -261,6 +271,10 @@ class HuggingFaceTokenizer:
 
     def load_with_transformers(self) -> Any:
         """Includes the defaults that `transformers` infers from the original's `model_type`."""
+        return self._transformers_tokenizer
+
+    @functools.cached_property
+    def _transformers_tokenizer(self) -> Any:
         import transformers
 
         with tempfile.TemporaryDirectory() as directory:

@@ -20,8 +20,14 @@ import torch
 from torch import Tensor
 
 from stagewise.config import RunConfig
-from stagewise.data.checks import find_run_tokenizer, match_data_tokenizer
-from stagewise.data.errors import DataError
+from stagewise.data.checks import (
+    count_known_tokens,
+    describe_missing_part,
+    find_missing_token,
+    find_run_tokenizer,
+    match_data_tokenizer,
+)
+from stagewise.data.errors import DataError, NoHeldOutDataError
 from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
 from stagewise.data.text_sources import read_text_token_files
@@ -46,7 +52,7 @@ from stagewise.deployment.transfers.weight_sources import (
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
 from stagewise.model.growth import apply_shape_changes, grow_stage
-from stagewise.model.labels import compute_loss_divisor
+from stagewise.model.labels import compute_loss_divisor, mark_counted
 from stagewise.model.layout import create_layout
 from stagewise.model.metadata import write_checkpoint_metadata
 from stagewise.model.reference import VALIDATION_BATCH_TOKENS, run_stage
@@ -81,7 +87,8 @@ class CommittedModel:
         # After a rollback, only the last of the periods that start together has samples.
         last_periods = {item.first_sample_id: item for item in state.data_periods}
         periods = [item for start, item in last_periods.items() if start < sample_count]
-        self._end_token_ids = [key for item in periods for key in item.version.end_token_ids]
+        self._trained = [item.version for item in periods]
+        self._end_token_ids = [key for version in self._trained for key in version.end_token_ids]
 
     @functools.cached_property
     def sampler(self) -> Sampler:
@@ -107,7 +114,19 @@ class CommittedModel:
 
     def read_corpus_samples(self, path: str, max_count: int) -> np.ndarray:
         """Returns samples of another corpus. Text gets the run's tokenizer."""
-        find_tokenizer = functools.partial(find_run_tokenizer, self.config, self._text_token_files)
+
+        def find_tokenizer() -> Tokenizer | None:
+            tokenizer = find_run_tokenizer(self.config, self._text_token_files, self._trained)
+            if (
+                tokenizer
+                and (token_id := find_missing_token(self._trained[-1:], tokenizer)) is not None
+            ):
+                raise DataError(
+                    f"the tokenizer {tokenizer.name} lacks the added token with ID {token_id} of "
+                    f"the training data. Tokenize {path} with `stagewise prepare-data --tokenizer`."
+                )
+            return tokenizer
+
         return read_evaluation_samples(path, max_count, self.config, self._data, find_tokenizer)
 
     def compute_validation_loss(
@@ -119,6 +138,11 @@ class CommittedModel:
     @torch.no_grad()
     def compute_loss(self, tokens: np.ndarray, device: str = "cpu") -> float:
         """Returns the mean token loss of the rows of `tokens`, in nats."""
+        if not mark_counted(tokens[:, 1:]).any():
+            raise NoHeldOutDataError(
+                f"no token of the {len(tokens):,} samples counts in the loss, because they contain "
+                "no reply. Use more samples or other data."
+            )
         # A small held-out split repeats its samples. Each is computed once and weighted.
         samples, counts = torch.from_numpy(tokens).unique(dim=0, return_counts=True)
         batches = samples.split(max(1, VALIDATION_BATCH_TOKENS // samples.shape[1]))
@@ -149,7 +173,8 @@ class CommittedModel:
     ) -> None:
         """Writes a Hugging Face model directory. `tokenizer` defaults to that of the run.
 
-        `shape_changes` may have the rotary keys, and a larger `vocabulary_size`.
+        With `shape_changes`, the export starts a new run, and tokens that `tokenizer` adds are
+        initialized. It may have the rotary keys, and a larger `vocabulary_size`.
         """
         model = apply_shape_changes(self.config.model, shape_changes or {})
         if tokenizer is not None and tokenizer.vocabulary_size > model.vocabulary_size:
@@ -157,11 +182,18 @@ class CommittedModel:
                 f"the tokenizer {tokenizer.name} has {tokenizer.vocabulary_size} tokens, but "
                 f"model.vocabulary_size = {model.vocabulary_size}"
             )
+        new_token_ids, is_explicit = range(0), tokenizer is not None
+        if tokenizer is not None and shape_changes is not None:
+            known_count = count_known_tokens(self.config, self._text_token_files, self._data)
+            new_token_ids = range(
+                known_count or tokenizer.vocabulary_size, tokenizer.vocabulary_size
+            )
         tokenizer = tokenizer or self._find_tokenizer()
         overrides = add_end_tokens(self._read_inherited_config(), self._end_token_ids)
         files = {}
         if tokenizer is not None:
             end_token_ids = match_data_tokenizer(self.config, self._data, tokenizer)
+            self._check_completeness(tokenizer, is_explicit)
             end_token_ids = tuple(dict.fromkeys(self._end_token_ids)) or end_token_ids
             overrides.setdefault("bos_token_id", tokenizer.start_token_id)
             overrides = add_end_tokens(overrides, end_token_ids)
@@ -175,7 +207,9 @@ class CommittedModel:
         export_model(
             model,
             (
-                grow_stage(self.config.model, model, index, self.load_stage_weights(index))
+                grow_stage(
+                    self.config.model, model, index, self.load_stage_weights(index), new_token_ids
+                )
                 for index in range(model.stage_count)
             ),
             output_directory,
@@ -184,11 +218,20 @@ class CommittedModel:
             extra_files={**files, PROVENANCE_FILE_NAME: json.dumps(provenance, indent=2).encode()},
         )
 
+    def _check_completeness(self, tokenizer: Tokenizer, is_explicit: bool) -> None:
+        """The operator may choose another chat template, or omit the tokens of earlier data."""
+        if (part := describe_missing_part(self.config, self._trained, tokenizer)) is None:
+            return
+        problem = f"the tokenizer {tokenizer.name} lacks {part} of the training data."
+        if not is_explicit or find_missing_token(self._trained[-1:], tokenizer) is not None:
+            raise DataError(f"{problem} Give the one that prepared the data with --tokenizer.")
+        logger.warning("The export may not match the training: %s", problem)
+
     # The weights stay exportable after files outside the run have been deleted.
 
     def _find_tokenizer(self) -> Tokenizer | None:
         try:
-            if tokenizer := find_run_tokenizer(self.config, self._text_token_files):
+            if tokenizer := find_run_tokenizer(self.config, self._text_token_files, self._trained):
                 return tokenizer
             cause = "the token files do not name one"
         except (CheckpointError, DataError) as error:

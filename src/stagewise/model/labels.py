@@ -34,6 +34,11 @@ def compute_loss_divisor(labels: Any) -> float:
     return max(int(mark_counted(labels).sum()), 1) / labels.shape[1]
 
 
+def compute_mean_loss(loss_sum: float, labels: Any) -> float | None:
+    """`loss_sum` is that of the microbatches' losses. Return None if no token counts."""
+    return loss_sum / compute_loss_divisor(labels) if mark_counted(labels).any() else None
+
+
 def find_document_starts(labels: np.ndarray) -> np.ndarray | None:
     """Return, for each input, the position at which its document starts, or None if all are 0."""
     is_start = labels[:, :-1] & DOCUMENT_START_FLAG != 0

@@ -98,6 +98,8 @@ class DataVersion(msgspec.Struct, frozen=True):
     """The ID and the hash of the text of the added tokens with the lowest IDs."""
     earlier_tokenizer_fingerprint: str = ""
     """In a ledger's state, this and the two fields above also cover the earlier revisions."""
+    chat_template_hashes: tuple[str, ...] = ()
+    """Of the templates that rendered its conversations."""
     released_fingerprints: tuple[str, ...] = ()
     """The values of `fingerprint + content_hash` that earlier releases give the same data."""
     content_hash: str = ""

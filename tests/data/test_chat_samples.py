@@ -1,0 +1,141 @@
+"""The samples of conversations, and the index that masked samples read."""
+
+import collections
+import json
+import os
+import random
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from stagewise.data import sources
+from stagewise.data.documents import ReadOptions
+from stagewise.data.errors import DataError, NoHeldOutDataError
+from stagewise.data.preparation import prepare_token_file
+from stagewise.data.sampler import Sampler
+from stagewise.data.token_files import open_index, open_token_file
+from stagewise.data.tokenizer import load_tokenizer
+from stagewise.model.labels import UNCOUNTED_FLAG, get_token_ids, mark_counted
+from tests.data.corpora import (
+    create_config,
+    write_chat_tokenizer,
+    write_conversations,
+    write_megatron_file,
+)
+
+
+def prepare_conversations(directory, prompt_lengths, reply_length=6, count=400):
+    generator = random.Random(0)
+    conversations = [
+        [
+            generator.randbytes(size).hex()
+            for size in (generator.choice(prompt_lengths), reply_length)
+        ]
+        for _ in range(count)
+    ]
+    write_chat_tokenizer(directory / "tokenizer")
+    files = [write_conversations(directory / "chat.jsonl", conversations)]
+    tokenizer, path = load_tokenizer(str(directory / "tokenizer")), directory / "chat.bin"
+    prepare_token_file(files, ReadOptions("chat", "messages"), tokenizer, path)
+    return path
+
+
+def create_masked_sampler(path, **options):
+    config = create_config(path, **options)
+    return Sampler(replace(config, data=replace(config.data, mask_documents=True)))
+
+
+def read_pass(sampler):
+    return sampler.get_samples(range(sampler.count_training_samples()[0]))
+
+
+def test_each_reply_counts_once_and_follows_its_whole_prompt(tmp_path):
+    path = prepare_conversations(tmp_path, [1, 10, 30])
+    tokens, sampler = open_token_file(path), create_masked_sampler(path, sequence_length=128)
+    boundaries = open_index(path).find_document_boundaries(0, len(tokens))
+    documents = {tuple(part) for part in np.split(tokens, boundaries[1:-1])}
+    held_out = sampler.get_validation_samples(sampler.count_validation_samples(1000))
+    counts = collections.Counter()
+    for sample in np.concatenate([read_pass(sampler), held_out]):
+        flagged = get_token_ids(sample) | sample & UNCOUNTED_FLAG
+        parts = np.split(flagged, np.flatnonzero(flagged != sample))
+        counts.update(tuple(part) for part in parts if mark_counted(part).any())
+    assert counts.keys() <= documents and set(counts.values()) == {1}
+    assert len(counts) >= len(documents) - 6  # Each side omits less than one sample.
+
+
+def test_conversation_that_exceeds_a_sample_keeps_all_its_counted_tokens(tmp_path):
+    path = prepare_conversations(tmp_path, [1, 40], reply_length=20)
+    samples = read_pass(create_masked_sampler(path, sequence_length=64, validation_fraction=0))
+    omitted_count = mark_counted(open_token_file(path)).sum() - mark_counted(samples[:, 1:]).sum()
+    assert 0 <= omitted_count <= 64
+
+
+def test_file_of_release_0_6_0_keeps_its_samples_and_has_another_fingerprint(tmp_path):
+    path = prepare_conversations(tmp_path, [1, 10, 30])
+    config = create_config(path, sequence_length=128, validation_fraction=0)
+    packed_version = Sampler(config).version
+    metadata = json.loads((file := path.with_suffix(".meta.json")).read_text())
+    del metadata["chat_template_hash"]
+    file.write_text(json.dumps(metadata))
+    expected = np.lib.stride_tricks.sliding_window_view(open_token_file(path), 129)[::128]
+    assert sorted(read_pass(sampler := Sampler(config)).tolist()) == sorted(expected.tolist())
+    assert not sampler.version.is_same_data(packed_version)
+
+
+def test_every_held_out_sample_has_a_counted_token(tmp_path):
+    path = prepare_conversations(tmp_path, [300], count=100)
+    samples = create_masked_sampler(path, sequence_length=64).get_validation_samples(64)
+    assert mark_counted(samples[:, 1:]).any(1).all()
+
+
+def test_held_out_part_without_a_reply_gives_no_loss(tmp_path):
+    path = prepare_conversations(tmp_path, [20_000], count=1)
+    sampler = create_masked_sampler(path, sequence_length=64, validation_fraction=0.01)
+    assert not sampler.has_held_out_samples and "no reply" in sampler.list_warnings()[0]
+    with pytest.raises(NoHeldOutDataError, match="no reply"):
+        sampler.get_validation_samples(1)
+
+
+def replace_by_copy(path):
+    os.replace(shutil.copy(path, path.with_name("copy")), path)
+
+
+@pytest.mark.parametrize(
+    ("change", "file_limit"),
+    [
+        *(
+            (change, limit)
+            for change in (
+                lambda path: path.chmod(0o640),
+                lambda path: os.utime(path, (0, 0)),
+                lambda path: os.link(path, path.with_name("link")),
+                replace_by_copy,
+            )
+            for limit in (0, 1024)
+        ),
+        (lambda path: path.rename(path.with_name("moved")), 1024),
+    ],
+)
+def test_index_with_the_same_content_stays_readable(tmp_path, monkeypatch, change, file_limit):
+    monkeypatch.setattr(sources, "raise_open_file_limit", lambda: file_limit)
+    path = write_megatron_file(tmp_path / "a.bin", [[key] * (key % 7 + 1) for key in range(300)])
+    expected = read_pass(sampler := create_masked_sampler(path))
+    change(path.with_suffix(".idx"))
+    assert np.array_equal(read_pass(sampler), expected)
+
+
+@pytest.mark.parametrize("file_limit", [0, 1024])
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_overwritten_index_is_refused(tmp_path, monkeypatch, file_limit, is_truncated):
+    monkeypatch.setattr(sources, "raise_open_file_limit", lambda: file_limit)
+    documents = [[key] * (key % 7 + 1) for key in range(300)]
+    index = write_megatron_file(tmp_path / "a.bin", documents).with_suffix(".idx")
+    os.utime(index, (0, 0))
+    sampler = create_masked_sampler(tmp_path / "a.bin")
+    other = write_megatron_file(tmp_path / "b.bin", documents[::-1]).with_suffix(".idx")
+    index.write_bytes(other.read_bytes()[: 50 if is_truncated else None])
+    with pytest.raises(DataError, match=r"a\.idx was modified"):
+        sampler.get_samples([0])

@@ -1,0 +1,197 @@
+"""`evaluate`, `export` and `init --from-run` on a checkpoint whose data has another tokenizer."""
+
+import json
+import random
+import shutil
+
+import numpy as np
+import pytest
+import torch
+import transformers
+
+from stagewise.data.checks import describe_missing_part, find_run_tokenizer
+from stagewise.data.sampler import Sampler
+from stagewise.deployment.run_directory import RunDirectory
+from tests.cluster import invoke_command, start_cluster
+from tests.data.corpora import (
+    CHAT_TEMPLATE,
+    create_config,
+    write_chat_token_file,
+    write_chat_tokenizer,
+    write_conversations,
+)
+
+SEQUENCE_LENGTH, ROW_COUNT = 48, 320
+DATA_TEMPLATE = CHAT_TEMPLATE.replace("<s>", "## ")
+
+
+def create_texts(count, seed):
+    generator = random.Random(seed)
+    return [f"<answer>{generator.randbytes(4).hex()}" for _ in range(count)]
+
+
+def write_texts(path, texts):
+    path.write_text("".join(json.dumps({"text": text}) + "\n" for text in texts))
+    return path
+
+
+@pytest.fixture(scope="module")
+def trained(tmp_path_factory):
+    """The data adds a token, and has another template and end token than the checkpoint."""
+    root = tmp_path_factory.mktemp("chat") / "root"
+    (root / "data").mkdir(parents=True)
+    write_chat_tokenizer(root / "checkpoint")
+    shape = {"hidden_size": 32, "intermediate_size": 64, "num_hidden_layers": 1}
+    torch.manual_seed(0)
+    config = transformers.LlamaConfig(
+        vocab_size=ROW_COUNT, num_attention_heads=2, initializer_range=0.3, **shape
+    )
+    transformers.LlamaForCausalLM(config).save_pretrained(root / "checkpoint")
+    tokenizer = write_chat_tokenizer(root / "tokenizer", DATA_TEMPLATE)
+    tokenizer.add_tokens(["<answer>"])
+    tokenizer.save(str(root / "tokenizer/tokenizer.json"))
+    write_conversations(root / "chat.jsonl", [["a", text] for text in create_texts(300, 0)])
+    write_texts(root / "text.jsonl", create_texts(300, 1))
+    for name, option in (("chat", "--format=chat"), ("text", "--end-token=<s>")):
+        options = "--tokenizer", root / "tokenizer", "-o", root / f"data/{name}.bin", option
+        invoke_command("prepare-data", root / f"{name}.jsonl", *options)
+    overrides = [
+        f"model.checkpoint={root / 'checkpoint'}",
+        f"model.sequence_length={SEQUENCE_LENGTH}",
+        f"data.sources={json.dumps([f'{root}/data/{name}.bin' for name in ('chat', 'text')])}",
+        "data.mask_documents=true",
+    ]
+    with start_cluster(root / "run", overrides=overrides, steps=1, stage_count=1) as cluster:
+        cluster.wait_until_finished()
+    return root, shutil.copytree(root, root.with_name("original"))
+
+
+@pytest.fixture
+def root(trained):
+    shutil.rmtree(trained[0])
+    return shutil.copytree(trained[1], trained[0])
+
+
+def evaluate_corpus(root, path, **options):
+    return invoke_command("evaluate", root / "run", "--json", "--data", path, **options)
+
+
+def export_model(root):
+    invoke_command("export", root / "run", "-o", root / "model")
+    return transformers.AutoModelForCausalLM.from_pretrained(root / "model")
+
+
+@torch.no_grad()
+def compute_losses(model, tokens):
+    logits = model(torch.tensor([tokens])).logits[0, :-1]
+    labels = torch.tensor(tokens[1:], dtype=torch.int64)
+    return torch.nn.functional.cross_entropy(logits, labels, reduction="none").tolist()
+
+
+def test_evaluate_has_the_mask_end_token_and_added_tokens_of_the_data(root):
+    texts, model = create_texts(20, 2), export_model(root)
+    result = json.loads(evaluate_corpus(root, write_texts(root / "other.jsonl", texts)))
+    tokenizer = transformers.AutoTokenizer.from_pretrained(root / "tokenizer")
+    tokens = np.concatenate([[*tokenizer.encode(text), 0] for text in texts])
+    losses = []
+    for start in range(0, len(tokens) - SEQUENCE_LENGTH, SEQUENCE_LENGTH):
+        sample = tokens[start : start + SEQUENCE_LENGTH + 1]
+        for part in np.split(sample, np.flatnonzero(sample[:-1] == 0) + 1):
+            losses += compute_losses(model, part.tolist())
+    assert result["validation_loss"] == pytest.approx(np.mean(losses), rel=1e-5)
+
+
+def test_evaluate_gives_each_reply_its_whole_prompt(root):
+    write_conversations(path := root / "other.jsonl", [["Why", "<answer> So"]] * 9)
+    options = "--format=chat", "--tokenizer", root / "tokenizer", "-o", root / "other.bin"
+    invoke_command("prepare-data", path, *options)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(root / "tokenizer")
+    prompt = tokenizer.encode("## user\nWhy</s>\n## assistant\n")
+    losses = compute_losses(export_model(root), prompt + tokenizer.encode("<answer> So</s>"))
+    result = json.loads(evaluate_corpus(root, root / "other.bin"))
+    assert result["validation_loss"] == pytest.approx(np.mean(losses[len(prompt) - 1 :]), rel=1e-5)
+
+
+def test_evaluate_gives_no_loss_without_a_counted_token(root):
+    write_conversations(path := root / "other.jsonl", [["z" * 50_000, "a"]])
+    options = "--format=chat", "--tokenizer", root / "tokenizer", "-o", root / "other.bin"
+    invoke_command("prepare-data", path, *options)
+    command = "evaluate", root / "run", "--samples=2", "--data", root / "other.bin"
+    assert "no token of the 2 samples counts" in invoke_command(*command, expected_status=1)
+
+
+def test_directory_with_two_splits_is_refused(root):
+    (directory := root / "corpus").mkdir()
+    write_texts(directory / "test.jsonl", create_texts(20, 2))
+    commands = [
+        ("prepare-data", directory, "-o", root / "other.bin", "--overwrite"),
+        ("evaluate", root / "run", "--data", directory),
+    ]
+    for command in commands:
+        invoke_command(*command)
+    write_texts(directory / "train.jsonl", create_texts(20, 3))
+    for command in commands:
+        assert "both test.jsonl" in invoke_command(*command, expected_status=1)
+
+
+def test_export_has_the_template_and_added_tokens_of_the_data(root):
+    export_model(root)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(root / "model")
+    assert (tokenizer.chat_template, tokenizer.encode("<answer>")) == (DATA_TEMPLATE, [300])
+
+
+def test_ledger_identifies_the_tokenizer_after_the_token_files_have_moved(root, caplog):
+    shutil.rmtree(root / "data")
+    command = "export", root / "run", "-o", root / "model"
+    for options in ((), ("--tokenizer", root / "checkpoint")):
+        output = invoke_command(*command, *options, expected_status=1)
+        assert "lacks the added token with ID 300" in output
+    corpus = write_texts(root / "other.jsonl", create_texts(20, 2))
+    assert "lacks the added token" in evaluate_corpus(root, corpus, expected_status=1)
+    (root / "tokenizer/chat_template.jinja").write_text(CHAT_TEMPLATE)
+    output = invoke_command(*command, "--tokenizer", root / "tokenizer")
+    assert "lacks the chat template" in output + caplog.text
+
+
+@pytest.mark.parametrize("has_recorded_hash", [True, False], ids=["current", "0.6.0"])
+def test_template_alone_selects_the_tokenizer_of_the_data(tmp_path, has_recorded_hash):
+    path = write_chat_token_file(tmp_path)
+    write_chat_tokenizer(tmp_path / "checkpoint", DATA_TEMPLATE)
+    if not has_recorded_hash:
+        metadata = json.loads((file := path.with_suffix(".meta.json")).read_text())
+        file.write_text(json.dumps(metadata | {"chat_template_hash": None}))
+    config = create_config(path, checkpoint=str(tmp_path / "checkpoint"))
+    trained = [Sampler(config).version]
+    assert find_run_tokenizer(config, trained=trained).name == str(tmp_path / "tokenizer")
+    shutil.rmtree(tmp_path / "tokenizer")
+    missing_part = describe_missing_part(config, trained, find_run_tokenizer(config, (), trained))
+    assert missing_part == ("the chat template" if has_recorded_hash else None)
+
+
+@pytest.mark.parametrize("added_count", [4, 30])
+def test_new_tokens_in_the_padding_start_at_the_mean(root, added_count):
+    expected = export_model(root)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(root / "tokenizer")
+    tokenizer.add_tokens([f"<new-{index}>" for index in range(added_count)])
+    tokenizer.save_pretrained(root / "extended")
+    options = "--from-run", root / "run", "--tokenizer", root / "extended"
+    size = f"--set=model.vocabulary_size={max(ROW_COUNT, len(tokenizer))}"
+    invoke_command("init", root / "new", *options, size)
+    checkpoint = RunDirectory(root / "new").read_config().model.checkpoint
+    actual = transformers.AutoModelForCausalLM.from_pretrained(checkpoint).state_dict()
+    for name in ("lm_head.weight", "model.embed_tokens.weight"):
+        rows, new_rows = expected.state_dict()[name][:301], actual[name][301 : len(tokenizer)]
+        assert torch.equal(actual[name][:301], rows)
+        torch.testing.assert_close(new_rows, rows.mean(0).expand(added_count, -1))
+    invoke_command(
+        "export",
+        root / "run",
+        "-o",
+        root / "exact",
+        "--tokenizer",
+        root / "extended",
+        expected_status=int(len(tokenizer) > ROW_COUNT),
+    )
+    if len(tokenizer) <= ROW_COUNT:
+        exact = transformers.AutoModelForCausalLM.from_pretrained(root / "exact")
+        assert torch.equal(exact.lm_head.weight, expected.lm_head.weight)
