@@ -18,6 +18,7 @@ from stagewise.protocol.records import (
     EvictionDecision,
     Evidence,
     Rebalance,
+    Rollback,
     Strikes,
     WorkerMove,
 )
@@ -498,6 +499,21 @@ def test_only_a_probe_and_its_audits_may_have_older_weights(history):
     assert list_reported_names(probe, replace(audit, audit_inputs=("a", "b"))) == [peer]
     assert list_reported_names(probe, replace(probe, node=peer)) == [peer]
     assert list_reported_names(Joined(0, False, node=peer), replace(probe, node=peer)) == []
+
+
+def test_probe_has_no_weights_that_were_rolled_back_or_that_another_verifier_served(history):
+    old, attempt = get_commit(history, STEP - 6), get_commit(history).attempt
+    [name], replica_hash = history.attacks, old.stages[1].replica_hash
+    probe = TaskReceived("verifier-1", attempt, replica_hash, ("a",), node=name)
+
+    def is_reported(history, probe):
+        details = check_served_weights(add_events(history, probe))
+        return f"{name} got uncommitted or outdated weights in {attempt}" in details
+
+    assert not is_reported(history, probe)
+    assert is_reported(history, replace(probe, verifier="verifier-0"))
+    rollback = Rollback(STEP - 6, 0.0)
+    assert is_reported(insert_record(history, rollback, history.records.index(old) + 1), probe)
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])

@@ -2,7 +2,11 @@
 
 import dataclasses
 
+import pytest
+
+from stagewise.model import blocks
 from stagewise.testing.simulator.simulation import Simulation
+from stagewise.testing.simulator.world import ViolationError
 
 
 class LongSimulation(Simulation):
@@ -17,3 +21,9 @@ class LongSimulation(Simulation):
 
 def test_gradients_match_autograd_beside_many_equal_small_probabilities():
     assert LongSimulation(13).run().counts["Commit"] >= 50
+
+
+def test_coarse_rounding_of_those_probabilities_is_caught(monkeypatch):
+    monkeypatch.setattr(blocks, "SMALL_PROBABILITY", 2**-10)
+    with pytest.raises(ViolationError, match="differs from autograd's"):
+        LongSimulation(13).run()

@@ -242,6 +242,19 @@ def scale_every_weight_gradient(monkeypatch):
     )
 
 
+def scale_gradient_of_one_gain(monkeypatch):
+    """It changes the stage's gradient by less than 0.1%."""
+    compute = StageExecutor.compute_weight_gradient
+
+    def compute_and_scale(executor, *arguments):
+        gradient = compute(executor, *arguments)
+        if executor.layout.is_first:
+            executor.layout.split(gradient)["model.layers.0.input_layernorm.weight"].mul_(1.005)
+        return gradient
+
+    monkeypatch.setattr(StageExecutor, "compute_weight_gradient", compute_and_scale)
+
+
 def disable_failover(monkeypatch):
     place_stages = leader.place_stages
 
@@ -276,6 +289,7 @@ def ignore_failed_links(monkeypatch):
         (announce_pending_strikes, "P8: .* not durable"),
         (learn_from_violations, "P8: a violation enters"),
         (scale_every_weight_gradient, "P1: .* differs from autograd's"),
+        (scale_gradient_of_one_gain, "P1: .*input_layernorm.* differs from autograd's"),
         (disable_failover, "progress: expected that .* steps are committed"),
         (ignore_failed_links, "progress: expected that .* steps are committed"),
     ],

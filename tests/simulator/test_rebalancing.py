@@ -84,7 +84,8 @@ def test_lost_record_is_caught(monkeypatch):
         try:
             return list_lost_records(seed, monkeypatch)
         except ViolationError as violation:  # The history checker runs first.
-            return "lost a strike" in str(violation)
+            assert "lost a strike" in str(violation)
+            return True
 
     monkeypatch.setattr(StageDetector, "import_record", lambda *arguments: None)
     assert any(map(reports_lost_record, range(8)))

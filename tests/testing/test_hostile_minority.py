@@ -1,7 +1,6 @@
 """What a few hostile or absent workers cannot take from a run."""
 
 import collections
-import contextlib
 from unittest import mock
 
 import pytest
@@ -143,8 +142,10 @@ def test_noisy_reviews_excuse_no_upload_that_the_checksum_doubts(monkeypatch):
     )
     with create_harness(*settings) as harness:
         harness.add_attacks(["noise,target=weight_gradient,stage=2,count=3,start_step=5"])
-        with contextlib.suppress(StallError):  # Their own repetitions can evict two of the three.
+        try:
             harness.run_steps(6, max_refusal_count=25)
+        except StallError as error:  # Their own repetitions can evict two of the three.
+            assert len(harness.totals.state.evictions) >= 2 and "too few workers" in str(error)
         assert harness.totals.step_count == 5
 
 

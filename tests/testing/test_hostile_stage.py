@@ -138,6 +138,8 @@ def test_quorum_of_honest_workers_ends_the_stall_of_noise_uploads():
         harness.run_steps(6, max_refusal_count=21)
         assert harness.totals.step_count == 5
         honest.machine.start_process()
+        harness.run_steps(6, max_refusal_count=10)
+        assert harness.totals.step_count == 5, "no peer can confirm the only honest worker"
         harness.cluster.add_worker(2)
         harness.run_steps(10, max_refusal_count=20)
         assert harness.totals.step_count == 10

@@ -183,7 +183,13 @@ def delay_replies(harness, worker, request_types, seconds):
 def test_p9_late_probes_give_no_failure(monkeypatch):
     """Once it is measured, the worker gets no admitted work and no audits, so no step waits."""
     failed_ids, probed_ids = [], []
-    monkeypatch.setattr(WorkerPool, "add_failure", lambda pool, key: failed_ids.append(key))
+
+    def record_failure(pool, worker_id):
+        is_selected = any(worker_id in active.selection.links for active in pool._attempts)
+        assert is_selected, "only admitted work may give a failure"
+        failed_ids.append(worker_id)
+
+    monkeypatch.setattr(WorkerPool, "add_failure", record_failure)
     observe_probes(monkeypatch, lambda link, number: probed_ids.append(link.worker_id))
     with create_harness(4) as harness:
         worker = harness.cluster.list_workers(0)[0]
@@ -192,9 +198,10 @@ def test_p9_late_probes_give_no_failure(monkeypatch):
         harness.run_steps(20)
         worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
         initial_count = harness.totals.state.committed_step_counts[worker_id]
+        assert set(failed_ids) <= {worker_id}
         failed_ids.clear()
         harness.run_steps(100)
-        harness.run_until(lambda: probed_ids.count(worker_id) >= 3)
+        harness.run_until(lambda: probed_ids.count(worker_id) >= 5)
         assert harness.totals.state.committed_step_counts[worker_id] == initial_count
         assert not failed_ids
 

@@ -126,13 +126,30 @@ def _has_attack_started(history: History, name: str, evidence: Evidence) -> bool
 
 
 def _is_probe(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
-    """A probe has earlier weights of its stage. A contributor gets one only on a new connection."""
+    """A contributor gets a probe only on a new connection.
+
+    A probe has weights that its verifier has served. They are thus not rolled back, and no other
+    verifier has committed the stage since.
+    """
     if _is_contributor(history, task.node, attempt) and not _has_rejoined(history, task):
         return False
-    commits = [step.commit for step in history.timeline.all_steps if step.commit.attempt < attempt]
-    indices = history.timeline.list_stages(task.node)
-    hashes = {commit.stages[index].replica_hash for commit in commits for index in indices}
-    return task.replica_hash in hashes or _has_initial_weights(history, task)
+    timeline = history.timeline
+    branches = timeline.select_branches(_get_max_attempt_count(history, attempt))
+    for steps, index in itertools.product(branches, timeline.list_stages(task.node)):
+        for step in (item for item in reversed(steps) if item.commit.attempt < attempt):
+            if step.commit.stages[index].replica_hash == task.replica_hash:
+                return True
+            if step.placements[index].owner != task.verifier:
+                break
+        else:
+            if _has_initial_weights(history, task):
+                return True
+    return False
+
+
+def _get_max_attempt_count(history: History, attempt: AttemptId) -> int:
+    """Return the highest number of attempts that can have ended when `attempt` opened."""
+    return min(attempt.number, history.timeline.epoch_ends.get(attempt.epoch, attempt.number))
 
 
 def _has_rejoined(history: History, task: TaskReceived) -> bool:
@@ -181,7 +198,7 @@ def _is_contributor(history: History, name: str, attempt: AttemptId) -> bool:
 def _find_base_commits(history: History, attempt: AttemptId) -> list[Commit | None]:
     """Return the commits whose weights `attempt` may use. None stands for the initial weights."""
     commits: list[Commit | None] = []
-    max_count = min(attempt.number, history.timeline.epoch_ends.get(attempt.epoch, attempt.number))
+    max_count = _get_max_attempt_count(history, attempt)
     for steps in history.timeline.select_branches(max_count):
         oldest, newest = (
             bisect_left(steps, count, key=lambda step: step.commit.attempt.number)

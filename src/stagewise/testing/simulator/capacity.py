@@ -17,9 +17,8 @@ def compute_required_memory(
 
 
 def check_memory(cluster: Cluster, name: str, report: VerifierReport, config: RunConfig) -> None:
-    """`config` has the ledger's settings, which the verifier may not have received yet."""
+    """`config` has the settings of the records that the verifier has received."""
     machines = (*cluster.verifiers, *cluster.removed_machines)
     machine = next(item for item in machines if item.name == name)
-    sizes = (compute_required_memory(item, report.stages, 0) for item in (cluster.config, config))
-    if all(size > machine.memory_bytes for size in sizes):
+    if compute_required_memory(config, report.stages, worker_count=0) > machine.memory_bytes:
         raise ViolationError("capacity", f"{name} runs out of memory with {list(report.stages)}")

@@ -9,6 +9,7 @@ from stagewise.audit.routes import find_route_violation
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import Commit, Eviction, Record, Settings
+from stagewise.protocol.settings import apply_stored_settings
 from stagewise.protocol.trusted import VerifierReport
 from stagewise.protocol.worker import StrikeNotice
 from stagewise.storage.entry import create_entry
@@ -88,7 +89,11 @@ class RunChecker:
 
     def add_message(self, source: str, destination: str, message: Message) -> None:
         if isinstance(message, VerifierReport):
-            config = self._replay.state.resolve_config(self._cluster.config)
+            config, records = self._cluster.config, self.timeline.records[: message.ledger_length]
+            if settings := next(
+                (item for item in records[::-1] if isinstance(item, Settings)), None
+            ):
+                config = apply_stored_settings(config, settings.values)
             check_memory(self._cluster, source, message, config)
         elif isinstance(message, StrikeNotice):
             self._detectors.check_announced_strike(destination, message.reason)

@@ -25,8 +25,11 @@ from stagewise.training.state import StageState, create_initial_state
 _TOLERANCE = 1e-4
 # Both optimizers normalize the gradient, which amplifies rounding in its small components.
 _WEIGHT_TOLERANCE = 1e-2
-_AUTOGRAD_TOLERANCE = 2e-2
-"""Several times the largest quantization error of the exact arithmetic in 60 steps."""
+_AUTOGRAD_TOLERANCE = 1e-3
+"""For each parameter. From `_MIN_TRAINED_VERSION` on, it grows with the sensitivity to rounding."""
+_MIN_TRAINED_VERSION = 4
+_WEIGHT_NOISE, _NOISE_SAMPLE_COUNT, _SENSITIVITY_FACTOR = 2**-14, 8, 20
+"""The noise is about the rounding of a product's operands. See journal/restored-checks.md."""
 
 
 def compute_exact_gradients(
@@ -42,6 +45,50 @@ def compute_exact_gradients(
     for executor in reversed(executors):
         gradients = executor.run_backward(keys, gradients)
     return [executor.compute_weight_gradient(keys) for executor in executors]
+
+
+def find_gradient_error(
+    model: ModelConfig,
+    replicas: Sequence[Tensor],
+    samples: Tensor,
+    gradients: Sequence[Tensor],
+    version: int,
+) -> str | None:
+    """Describe a parameter whose sum in `gradients` differs from that of float64 autograd.
+
+    A few trained weights and samples amplify any rounding a thousandfold. The limit then follows
+    the change of autograd's own gradient when the weights have noise.
+    """
+    expected = _compute_autograd_gradients(model, replicas, samples)
+
+    def measure_errors(actual: Sequence[Tensor]) -> dict[str, float]:
+        errors = {}
+        for index, pair in enumerate(zip(actual, expected, strict=True)):
+            values, references = map(create_layout(model, index).split, pair)
+            for name, item in references.items():
+                errors[name] = (values[name].double().dist(item) / item.norm()).item()
+        return errors
+
+    errors, generator = measure_errors(gradients), torch.Generator().manual_seed(0)
+    names = [name for name, error in errors.items() if not error <= _AUTOGRAD_TOLERANCE]
+    for _ in range(_NOISE_SAMPLE_COUNT if version >= _MIN_TRAINED_VERSION else 0):
+        if names:
+            noisy = [
+                torch.normal(flat, _WEIGHT_NOISE * flat.abs(), generator=generator)
+                for flat in replicas
+            ]
+            changes = measure_errors(_compute_autograd_gradients(model, noisy, samples))
+            names = [key for key in names if not errors[key] <= _SENSITIVITY_FACTOR * changes[key]]
+    if not names:
+        return None
+    return f"the gradient of {names[0]} differs from autograd's by {errors[names[0]]:.2g}"
+
+
+def _compute_autograd_gradients(
+    model: ModelConfig, replicas: Sequence[Tensor], samples: Tensor
+) -> Sequence[Tensor]:
+    leaves = [flat.detach().double().requires_grad_() for flat in replicas]
+    return torch.autograd.grad(compute_token_losses(model, leaves, samples).mean(1).sum(), leaves)
 
 
 class ReferenceChecker:
@@ -70,16 +117,17 @@ class ReferenceChecker:
         del self._versions[commit.attempt.step + 1 :]  # After a rollback.
         self._states = self._versions[-1]
         base_states = self._versions[commit.weight_version]
-        replicas = [item.replica.double().requires_grad_() for item in base_states]
-        samples = torch.tensor(self._sampler.get_samples(sample_ids))
-        loss = compute_token_losses(self._config.model, replicas, samples).mean()
-        gradients = compute_exact_gradients(self._config.model, replicas, samples)
-        for index, autograd in enumerate(torch.autograd.grad(loss, replicas)):
-            replicas[index].grad = gradient = gradients[index].double() / len(samples)
-            # All workers would confirm a bug in their shared passes.
-            if not (error := gradient.dist(autograd) / autograd.norm()) <= _AUTOGRAD_TOLERANCE:
-                detail = f"the gradient of stage {index} differs from autograd's by {error:.2g}"
-                raise ViolationError("P1", f"in {commit.attempt}, {detail}")
+        replicas = [item.replica.double() for item in base_states]
+        model, samples = self._config.model, torch.tensor(self._sampler.get_samples(sample_ids))
+        loss = compute_token_losses(model, replicas, samples).mean()
+        gradients = compute_exact_gradients(model, replicas, samples)
+        # All workers would confirm a bug in their shared passes.
+        if detail := find_gradient_error(
+            model, replicas, samples, gradients, commit.weight_version
+        ):
+            raise ViolationError("P1", f"in {commit.attempt}, {detail}")
+        for replica, gradient in zip(replicas, gradients, strict=True):
+            replica.grad = gradient.double() / len(samples)
         if not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):
             raise ViolationError(
                 "P1", f"{commit.attempt} has loss {commit.loss}, not {loss.item()}"

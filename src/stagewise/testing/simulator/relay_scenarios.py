@@ -55,9 +55,7 @@ class RelayLossSimulation(RelaySimulation):
                 self.world.loop.fail(ViolationError("progress", detail))
             return await send_replica(feed, link, queue_time)
 
-        for machine in self.cluster.machines:  # Otherwise outliers of delays make workers late.
-            machine.compute_seconds /= 10
-            self.cluster.network.latency_seconds[machine.name] /= 10
+        self.world.outlier_factor = 1  # An outlier makes a worker late without any fault.
         self.start_machines()
         await self.require_commits(1)
         with (

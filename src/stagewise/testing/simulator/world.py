@@ -25,6 +25,8 @@ class World:
         self.random = random.Random(seed)
         self.on_effect: Callable[[Process, str], None] = lambda process, label: None
         """Called before each message and each disk write. It may inject a fault."""
+        self.outlier_factor = 20
+        """Multiplies one delay in 100."""
         self.delay_end_time = 0.0
         """When the last of the delays that were drawn so far expires."""
 
@@ -36,7 +38,7 @@ class World:
 
     def draw_delay(self, median_seconds: float) -> float:
         """Return a log-normal delay, with occasional outliers that reorder events."""
-        outlier_factor = 20 if self.random.random() < 0.01 else 1
+        outlier_factor = self.outlier_factor if self.random.random() < 0.01 else 1
         seconds = outlier_factor * self.random.lognormvariate(math.log(median_seconds), 0.7)
         self.record_delay(seconds)
         return seconds
