@@ -15,3 +15,11 @@ The age of a receipt would be a worker's own claim. The stall is the safe choice
 **Cost.** Such a restore logs two `restore` events.
 
 **Test.** `test_restore_ranks_above_an_earlier_one_whose_clock_was_ahead`, which writes the position instead of changing a clock.
+
+## The bundles remember the last restore
+
+In the documented procedure, a machine that lost its disk gets a new copy of its bundle, and the operator's directory is elsewhere. So the restore often found no record, although the operator had one.
+Each command that sees a restored history now writes its position to the verifiers' bundles, as `last-history.json`. The stall remains only with a bundle that was copied before the earlier restore,
+and no ledger or backup of that history. The test has a case without the operator's directory.
+
+Ranking an unused restore above any receipt that arrives was rejected: the disks of an abandoned restore would then silently replace the history that followed it.

@@ -19,6 +19,7 @@ from tests.programs import SEAWEEDFS
 
 START_TIMEOUT_SECONDS = 120
 ACCESS_KEY, SECRET_KEY, BUCKET = "operator", "test-secret", "runs"
+WRITE_ONLY_KEY = "backup-job"
 
 
 def open_store() -> s3fs.S3FileSystem:
@@ -30,7 +31,9 @@ def run_object_store(directory: Path) -> Iterator[subprocess.Popen]:
     """Yield the server's process once `BUCKET` accepts writes."""
     credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
     identity = {"name": "operator", "credentials": credentials, "actions": ["Admin"]}
-    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    credentials = [{"accessKey": WRITE_ONLY_KEY, "secretKey": SECRET_KEY}]
+    writer = {"name": WRITE_ONLY_KEY, "credentials": credentials, "actions": ["List", "Write"]}
+    (directory / "s3.json").write_text(json.dumps({"identities": [identity, writer]}))
     services = "s3", "master", "volume", "filer"
     options = [f"-{name}.port{suffix}" for name in services for suffix in ("", ".grpc")]
     with contextlib.ExitStack() as stack:

@@ -198,5 +198,8 @@ def sync_directory(directory: Path) -> None:
         descriptor = os.open(directory, os.O_RDONLY)
         try:
             sync_descriptor(descriptor)
+        except OSError as error:  # Some network shares have no such call either.
+            if error.errno not in (errno.EINVAL, errno.ENOTSUP):
+                raise OSError(error.errno, error.strerror, str(directory)) from error
         finally:
             os.close(descriptor)

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from stagewise.deployment.backups import local_copy, restore
 from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.transfers.blob_transfer import transfer_blobs
@@ -135,3 +136,22 @@ def test_truncated_backup_restores_no_ledger(local_backup, tmp_path, pattern):
     output = invoke_command("restore", tmp_path / "backup", tmp_path / "run", expected_status=1)
     assert str(tmp_path / "backup") in output and not RunDirectory(tmp_path / "run").has_ledger()
     invoke_command("restore", local_backup, tmp_path / "run")
+
+
+@pytest.mark.parametrize(
+    ("module", "function_name"), [(local_copy, "write_node_credentials"), (restore, "write_ledger")]
+)
+def test_interrupted_restore_can_be_repeated(
+    local_backup, tmp_path, monkeypatch, module, function_name
+):
+    def call_and_exit(*arguments, function=getattr(module, function_name)):  # noqa: B008
+        function(*arguments)
+        raise SystemExit(9)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(module, function_name, call_and_exit)
+        invoke_command("restore", local_backup, tmp_path / "run", expected_status=9)
+    invoke_command("restore", local_backup, tmp_path / "run")
+    assert "2 of 2 stages rebuilt" in invoke_command("audit", tmp_path / "run")
+    output = invoke_command("restore", local_backup, tmp_path / "run", expected_status=1)
+    assert "has a ledger" in output

@@ -1,9 +1,13 @@
 """A command syncs each file and directory of its output before it reports success."""
 
+import contextlib
+import errno
 import os
+import stat
 
 import pytest
 
+from stagewise.files import stage_directory
 from tests.cluster import invoke_command, start_cluster
 
 
@@ -42,3 +46,18 @@ def test_output_is_synced(sources, tmp_path, monkeypatch, command):
     for path in paths:
         assert path.stat().st_ino in synced_entries, path
         assert path.name in synced_entries[path.parent.stat().st_ino], path
+
+
+@pytest.mark.parametrize("code", [errno.EINVAL, errno.EIO])
+def test_output_needs_no_directory_sync_but_reports_a_failed_one(tmp_path, monkeypatch, code):
+    def sync_only_files(descriptor, fsync=os.fsync):
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(code, os.strerror(code))
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", sync_only_files)
+    failure = pytest.raises(OSError, match=tmp_path.name)
+    outcome = failure if code == errno.EIO else contextlib.nullcontext()
+    with outcome, stage_directory(tmp_path / "output", "last") as staging:
+        (staging / "last").touch()
+    assert (tmp_path / "output/last").exists() == (code == errno.EINVAL)

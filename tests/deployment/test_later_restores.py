@@ -6,6 +6,7 @@ import pytest
 
 from stagewise.deployment.access.provisioning import provision_run
 from stagewise.deployment.configuration.launch_settings import lower_quorum, read_launch_settings
+from stagewise.deployment.ledger.reported_position import HISTORY_FILE_NAME
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Enrolment, Genesis, Restore, WorkerIdentity
 from stagewise.storage.files import read_records
@@ -45,6 +46,7 @@ def test_restore_of_an_older_backup_leaves_the_settings_of_a_newer_one(machines,
     assert machines.get_status()["settings"][RATE_KEY] == 0.001
     machines.kill_nodes()
     bundle = machines.operator.rename(tmp_path / "elsewhere") / "bundles/verifier-0"
+    (bundle / HISTORY_FILE_NAME).unlink()  # A copy from before the restores lacks it.
     ledgers = []
     for name, options in (("without", ()), ("with", ("--evictions-from", tmp_path / "verifier-0"))):
         shutil.copytree(bundle, tmp_path / name)

@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -13,7 +14,7 @@ from stagewise.deployment.transfers.object_store import ObjectDirectory, parse_l
 from stagewise.deployment.transfers.staging import stage_output
 from tests.cluster import invoke_command, start_cluster
 from tests.deployment.machines import Machines
-from tests.object_store import bucket_url, open_store  # noqa: F401
+from tests.object_store import WRITE_ONLY_KEY, bucket_url, open_store  # noqa: F401
 
 KILLED_COMMAND = """
 import os, sys
@@ -135,6 +136,34 @@ def test_damaged_backup_restores_no_ledger(url, run, tmp_path, pattern, is_delet
     store.rm_file(key) if is_deleted else store.pipe_file(key, store.cat_file(key)[:100])
     assert url in invoke_command("restore", url, tmp_path, expected_status=1)
     assert not any(tmp_path.rglob("ledger.sqlite"))
+
+
+def test_backup_needs_no_read_permission(url, run, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("AWS_ACCESS_KEY_ID", WRITE_ONLY_KEY)
+        invoke_command("backup", run, "-o", f"{url}/monday")
+        output = invoke_command("backup", run, "-o", f"{url}/monday", expected_status=1)
+    assert "is not empty" in output
+    invoke_command("restore", f"{url}/monday", tmp_path / "copy")
+
+
+def test_only_a_later_archived_backup_stops_a_restore(url, run, tmp_path, monkeypatch):
+    def download_unless_archived(self, name, path, download_file=ObjectDirectory.download_file):
+        if self.name == archived_name:
+            raise DeploymentError("InvalidObjectState")
+        read_names.add(self.name)
+        return download_file(self, name, path)
+
+    for name in ("january", "monday", "tuesday"):
+        invoke_command("backup", run, "-o", f"{url}/{name}")
+        time.sleep(1)  # The store's times are in whole seconds.
+    monkeypatch.setattr(ObjectDirectory, "download_file", download_unless_archived)
+    archived_name, read_names = "january", set()
+    assert "Warning" not in invoke_command("restore", f"{url}/monday", tmp_path / "first")
+    assert read_names == {"monday", "tuesday"}
+    archived_name = "tuesday"
+    output = invoke_command("restore", f"{url}/monday", tmp_path / "second", expected_status=1)
+    assert "tuesday may have further evictions" in output
 
 
 def test_mistakes_get_a_cause(url, run, tmp_path, monkeypatch):

@@ -58,11 +58,14 @@ def test_old_disks_are_noticed_by_the_operators_commands(machines):
     assert restore_backup(machines)["leader_unix_time"]
 
 
-def test_restore_ranks_above_an_earlier_one_whose_clock_was_ahead(machines):
+@pytest.mark.parametrize("has_operator_directory", [True, False])
+def test_restore_ranks_above_an_earlier_one_whose_clock_was_ahead(machines, has_operator_directory):
     operator, epoch = RunDirectory(machines.operator), 10**14
     position = read_reported_position(operator)
     position = msgspec.structs.replace(position, history_id=epoch, epoch=epoch)
     store_reported_position(operator, position)
+    if not has_operator_directory:  # It is on another machine than `restore`.
+        machines.operator = machines.operator.rename(machines.root / "elsewhere")
     assert restore_backup(machines)["epoch"] > epoch
 
 

@@ -18,8 +18,13 @@ The backup has the first {manifest.record_count:,} records, up to {time}:
 evicted newcomers: {result.revocation_count:,}.
 - Any other workers that were evicted later are admitted again. Repeat `stagewise evict`.
 - Other invitations that were used or revoked later admit a worker again. Repeat `stagewise revoke`.
-- Later pins are lost. Repeat `stagewise checkpoint pin` for steps that are still to come.
+- Later pins carried over: {result.pin_count:,}. Repeat any other `stagewise checkpoint pin`.
 - Later settings apply only if a coordinator's run file has them."""
+ENDED_WARNING = (
+    "Warning: the run had ended, and stays so, because its workers continue in run {successor_id}. "
+    "Once its nodes run, it can be exported. To train on from its weights, use `stagewise init NEW "
+    "--from-run THIS_RUN --workers-from LATEST_PHASE`."
+)
 
 
 @click.command("restore")
@@ -38,8 +43,18 @@ evicted newcomers: {result.revocation_count:,}.
     type=EXISTING_DIRECTORY,
     help="A further directory with ledgers or event logs that are newer than the backup.",
 )
+@click.option(
+    "--allow-outdated",
+    "allows_outdated",
+    is_flag=True,
+    help="Restore even if a source of later evictions and revocations cannot be read.",
+)
 def command(
-    backup_directory: Location, directory: Path, is_paused: bool, survivors: tuple[Path, ...]
+    backup_directory: Location,
+    directory: Path,
+    is_paused: bool,
+    survivors: tuple[Path, ...],
+    allows_outdated: bool,
 ) -> None:
     """Continue a run from a backup, after the loss of its nodes' disks.
 
@@ -48,7 +63,9 @@ def command(
     and revocations are taken from etcd, from DIR, from later backups beside BACKUP, and from the
     directory that made the backup.
     """
-    result = restore_backup(backup_directory, RunDirectory(directory), is_paused, survivors)
+    result = restore_backup(
+        backup_directory, RunDirectory(directory), is_paused, survivors, allows_outdated
+    )
     manifest, time = result.manifest, format_time(result.manifest.unix_time)
     click.echo(REPORT.format(manifest=manifest, result=result, directory=directory, time=time))
     for warning in result.warnings:
@@ -61,7 +78,9 @@ def command(
             "run's keys from etcd if you use it. Then start every trusted node. The run "
             f"needs all of {', '.join(result.verifier_names)}."
         )
-    if result.is_paused:
+    if result.successor_id:
+        click.secho(ENDED_WARNING.format(successor_id=result.successor_id), fg="yellow", err=True)
+    elif result.is_paused:
         click.echo(
             "The run is paused until `stagewise resume`, which first repeats the evictions and "
             "revocations that your run directory knows."

@@ -8,6 +8,7 @@ from stagewise.deployment.access.invitations import record_invitations
 from stagewise.deployment.configuration.run_update import discard_lost_settings
 from stagewise.deployment.control import call_leader, request_leader_state, wait_for_leader
 from stagewise.deployment.members import repeat_additions
+from stagewise.deployment.phases.successor import refuse_ended_run
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import SetPaused
@@ -23,10 +24,12 @@ def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
     for a leader.
     """
     wait_for_leader(run_directory, allows_outdated)
+    state = request_leader_state(run_directory)
+    refuse_ended_run(run_directory, state)
     eviction_count, revocation_count = repeat_exclusions(run_directory)
     if eviction_count or revocation_count:
         click.echo(f"Repeated evictions: {eviction_count:,}. Revocations: {revocation_count:,}.")
-    for name in repeat_additions(run_directory, request_leader_state(run_directory)):
+    for name in repeat_additions(run_directory, state):
         click.echo(f"Added {name}, which the restored ledger lacked.")
     for change in discard_lost_settings(run_directory):
         click.echo(f"The restore discarded {change}. To keep it, repeat `stagewise configure`.")

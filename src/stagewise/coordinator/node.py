@@ -298,7 +298,8 @@ class Coordinator:
         if isinstance(message, RecordInvitations):
             return self._record_invitations(message.batch)
         if isinstance(message, RevokeInvitations):
-            return self._append_record(Revocation(message.invitation_ids, message.public_keys))
+            record = Revocation(message.invitation_ids, message.public_keys, message.is_eviction)
+            return self._append_record(record)
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
 
     async def _report_status(self, reported_position: LedgerPosition | None) -> RunStatus:

@@ -11,6 +11,7 @@
     invitations/        the IDs of the invitations that each `invite` created
     exclusions/         the invitations that each `evict` and `revoke` banned, for a restored run
     ledger-position.json  `init` only: the last position of the ledger that a command has seen
+    last-history.json   a verifier's bundle only: the latest restore that a command has seen
     members.json        the verifiers that the ledger has accepted, once they have changed
     copy-id             present if `restore` created the directory, or `local` found it moved
     launch-path         `local` only: the directory's path at its last launch

@@ -32,6 +32,7 @@ class Inheritance(msgspec.Struct, frozen=True):
     committed_step_counts: dict[int, int]
     accepted_microbatch_counts: dict[int, int]
     audited_microbatch_counts: dict[int, int]
+    evicted_invitation_ids: tuple[str, ...] = ()
 
 
 def encode_inheritance(inheritance: Inheritance) -> bytes:

@@ -252,6 +252,8 @@ class Revocation(Record, frozen=True):
     invitation_ids: tuple[str, ...]
     public_keys: tuple[bytes, ...] = ()
     """Of workers that a lost history evicted. They cannot enrol."""
+    is_eviction: bool = False
+    """Whether such workers had used `invitation_ids`."""
 
 
 class Strikes(Record, frozen=True):

@@ -207,6 +207,7 @@ class RevokeInvitations(Message, frozen=True):
 
     invitation_ids: tuple[str, ...]
     public_keys: tuple[bytes, ...] = ()
+    is_eviction: bool = False
 
 
 class EvictWorker(Message, frozen=True):

@@ -21,7 +21,7 @@ from stagewise.storage.log import MAX_BATCH_BYTES, MAX_BATCH_COUNT, LocalLog
 from stagewise.storage.machines import Membership
 
 CHECKPOINT_INTERVAL = 256
-CHECKPOINT_KEY = "checkpoint-7"
+CHECKPOINT_KEY = "checkpoint-8"
 """Ends in the version of `LedgerState`. A node without this version replays its log."""
 CONFIRMED_LENGTH_KEY = "confirmed_length"
 SCRUB_BATCH_SECONDS = 0.25

@@ -107,6 +107,8 @@ class LedgerContents(msgspec.Struct):
     used_invitation_ids: set[str] = set()
     """The invitations that admit no new key, including the revoked ones."""
     revoked_invitation_ids: set[str] = set()
+    evicted_invitation_ids: set[str] = set()
+    """Those of `revoked_invitation_ids` whose workers a lost history had enrolled and evicted."""
     revoked_keys: set[bytes] = set()
     bound_invitations: dict[str, int] = {}
     """Worker IDs, by the ID of an invitation that they presented after their enrolment."""

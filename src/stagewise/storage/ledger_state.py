@@ -141,6 +141,9 @@ class LedgerState(LedgerContents):
                 self.revoked_keys.update(record.public_keys)
                 self.revoked_invitation_ids |= {*record.invitation_ids} - self.used_invitation_ids
                 self.used_invitation_ids.update(record.invitation_ids)
+                if record.is_eviction:
+                    evicted_ids = self.revoked_invitation_ids.intersection(record.invitation_ids)
+                    self.evicted_invitation_ids |= evicted_ids
             case Rollback():
                 self._apply_rollback(record.step_count)
             case CheckpointPin():
@@ -189,6 +192,8 @@ class LedgerState(LedgerContents):
         )
         self.worker_records, self.revoked_keys = inherited.worker_records, {*inherited.revoked_keys}
         self.revoked_invitation_ids = expand_ids(inherited.revoked_invitation_ids)
+        self.evicted_invitation_ids = set(inherited.evicted_invitation_ids)
+        self.revoked_invitation_ids |= self.evicted_invitation_ids
         self.bound_invitations = inherited.bound_invitations
         self.used_invitation_ids.update(self.revoked_invitation_ids, self.bound_invitations)
         self.trusted_invitations = inherited.trusted_invitations

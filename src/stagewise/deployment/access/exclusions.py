@@ -15,7 +15,7 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.base import Done
-from stagewise.protocol.records import OPERATOR_CHECK, EvictionDecision, Evidence
+from stagewise.protocol.records import OPERATOR_CHECK, EvictionDecision, Evidence, Revocation
 from stagewise.protocol.status import EvictWorker, RevokeInvitations
 from stagewise.storage.ledger_state import LedgerState
 
@@ -39,7 +39,12 @@ def get_exclusions(state: LedgerState) -> Exclusions:
         for invitation_id, worker_id in state.get_invitation_workers().items()
         if worker_id in state.evictions
     }
-    revoked = dict.fromkeys(sorted(state.revoked_invitation_ids))
+    step = state.committed_step_count
+    lost = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, "it was evicted before a restore")
+    revoked = {
+        key: lost if key in state.evicted_invitation_ids else None
+        for key in sorted(state.revoked_invitation_ids)
+    }
     keys = state.revoked_keys | {state.workers[key].public_key for key in state.evictions}
     return Exclusions(state.run_id, state.copy_id, revoked | evicted, evicted_keys=frozenset(keys))
 
@@ -48,6 +53,33 @@ def split_invitation_ids(invitation_ids: list[str]) -> list[tuple[str, ...]]:
     """Return groups that each fit into one `Revocation`."""
     starts = range(0, len(invitation_ids), MAX_RECORD_ID_COUNT)
     return [tuple(invitation_ids[start : start + MAX_RECORD_ID_COUNT]) for start in starts]
+
+
+def merge_invitations(
+    invitations: dict[str, Evidence | None], others: dict[str, Evidence | None]
+) -> None:
+    """Add `others` to `invitations`. An eviction outranks a revocation."""
+    for invitation_id, evidence in others.items():
+        invitations[invitation_id] = invitations.get(invitation_id) or evidence
+
+
+def list_missing_revocations(
+    state: LedgerState, invitations: dict[str, Evidence | None], keys: set[bytes]
+) -> list[Revocation]:
+    """Return the records for those of `invitations` and `keys` that no worker of `state` has."""
+    unknown_ids = sorted(
+        invitations.keys() - state.get_invitation_workers().keys() - state.evicted_invitation_ids
+    )
+    evicted_ids = [key for key in unknown_ids if invitations[key]]
+    revoked_ids = [
+        key for key in unknown_ids if not (invitations[key] or key in state.used_invitation_ids)
+    ]
+    unknown_keys = sorted(keys.difference(state.workers_by_key, state.revoked_keys))
+    return [
+        *map(Revocation, split_invitation_ids(revoked_ids)),
+        *(Revocation(group, is_eviction=True) for group in split_invitation_ids(evicted_ids)),
+        *([Revocation((), tuple(unknown_keys))] if unknown_keys else []),
+    ]
 
 
 def list_missing_evictions(
@@ -74,7 +106,11 @@ def read_exclusions(path: Path) -> Exclusions:
 def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
     """Add the bans of `state` to the operator's directory."""
     exclusions, (stored, keys, _) = get_exclusions(state), _read_stored_invitations(run_directory)
-    added = {key: item for key, item in exclusions.invitations.items() if key not in stored}
+    added = {
+        key: item
+        for key, item in exclusions.invitations.items()
+        if key not in stored or (item and not stored[key])
+    }
     if (added_keys := exclusions.evicted_keys - keys) or added:
         path = run_directory.exclusions_directory / f"{secrets.token_hex(12)}.json"
         write_json(
@@ -108,27 +144,26 @@ def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
             f"{'; '.join(errors)}. The restored run may lack its evictions and revocations. "
             "Repeat those, delete the file, and resume again."
         )
-    unused_ids = sorted(invitations.keys() - state.used_invitation_ids)
-    for invitation_ids in split_invitation_ids(unused_ids):
-        call_leader(run_directory, RevokeInvitations(invitation_ids), Done)
-    if unknown_keys := keys.difference(state.workers_by_key, state.revoked_keys):
-        call_leader(run_directory, RevokeInvitations((), tuple(sorted(unknown_keys))), Done)
+    revocations = list_missing_revocations(state, invitations, keys)
+    for item in revocations:
+        request = RevokeInvitations(item.invitation_ids, item.public_keys, item.is_eviction)
+        call_leader(run_directory, request, Done)
     # Read after the revocations, so that no worker joins unnoticed in between.
     decisions = list_missing_evictions(request_leader_state(run_directory), invitations, keys)
     for decision in decisions:
         call_leader(run_directory, EvictWorker(decision.worker_id, decision.evidence.detail), Done)
-    return len(decisions), len(unused_ids)
+    return len(decisions), sum(len(item.invitation_ids) for item in revocations)
 
 
 def _read_stored_invitations(
     run_directory: RunDirectory,
 ) -> tuple[dict[str, Evidence | None], set[bytes], list[str]]:
     """Return the invitations and keys of the intact files, and an error for each other one."""
-    invitations, keys, errors = {}, set[bytes](), []
+    invitations, keys, errors = dict[str, Evidence | None](), set[bytes](), []
     for path in sorted(run_directory.exclusions_directory.glob("*.json")):
         try:
             exclusions = read_exclusions(path)
-            invitations.update(exclusions.invitations)
+            merge_invitations(invitations, exclusions.invitations)
             keys.update(exclusions.evicted_keys)
         except DeploymentError as error:
             errors.append(str(error))

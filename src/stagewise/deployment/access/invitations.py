@@ -193,7 +193,8 @@ def list_invitations(run_directory: RunDirectory, ledger: LedgerState) -> list[I
     for invitation_id in sorted(ledger.used_invitation_ids):
         status = statuses.setdefault(invitation_id, InvitationStatus(invitation_id))
         status.worker_id = worker_ids.get(invitation_id)
-        status.state = "revoked" if status.worker_id is None else "used"
+        is_used = status.worker_id is not None or invitation_id in ledger.evicted_invitation_ids
+        status.state = "used" if is_used else "revoked"
         if invitation_id in ledger.trusted_invitations and status.worker_id not in ledger.evictions:
             status.state = "trusted"
     return list(statuses.values())

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from stagewise.config import ClusterConfig
 from stagewise.deployment.access.provisioning import write_node_credentials
 from stagewise.deployment.backups.backup_credentials import create_copy_authority
-from stagewise.deployment.backups.layout import copy_run_files, read_portable_run_file
+from stagewise.deployment.backups.layout import copy_run_files, is_empty, read_portable_run_file
 from stagewise.deployment.configuration.rendering import update_run_file
 from stagewise.deployment.run_directory import (
     OPERATOR_NAME,
@@ -29,6 +29,13 @@ from stagewise.transport.peers import (
     remove_verifiers,
     select_members,
 )
+
+
+def needs_copy(directory: RunDirectory) -> bool:
+    """Return whether `directory` is empty, or `create_copy` was interrupted in it."""
+    is_incomplete = directory.copy_id_file.exists() and not directory.run_file.exists()
+    is_in_use = directory.has_ledger() or directory.bundles_directory.exists()
+    return is_empty(directory.path) or (is_incomplete and not is_in_use)
 
 
 def create_copy(backup: RunDirectory, members: tuple[str, ...], directory: Path) -> None:

@@ -7,20 +7,18 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
-from stagewise.deployment.access.exclusions import (
-    list_missing_evictions,
-    split_invitation_ids,
+from stagewise.deployment.backups.backup_files import (
+    list_neighbours,
+    open_backup_files,
+    read_later_manifest,
 )
-from stagewise.deployment.backups.backup_files import list_neighbours, open_backup_files
+from stagewise.deployment.backups.carried_records import list_carried_records
 from stagewise.deployment.backups.layout import (
     Manifest,
-    is_empty,
     read_backup,
     write_ledger,
 )
-from stagewise.deployment.backups.local_copy import create_copy
+from stagewise.deployment.backups.local_copy import create_copy, needs_copy
 from stagewise.deployment.backups.survivors import SurvivingExclusions
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import open_ledger
@@ -38,23 +36,27 @@ from stagewise.protocol.records import (
     BlobId,
     CheckpointPin,
     Eviction,
-    Pause,
     Record,
     Restore,
     Revocation,
 )
 from stagewise.storage.entry import Entry, create_entry
-from stagewise.storage.errors import BlobUnavailableError
-from stagewise.storage.files import iterate_entries
+from stagewise.storage.errors import BlobUnavailableError, StorageError
+from stagewise.storage.files import iterate_entries, read_state
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.machines import Membership
 from stagewise.storage.membership import apply_member_changes
-from stagewise.storage.sqlite_log import LedgerFile
+from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
 from stagewise.transport.peers import (
     get_verifier_addresses,
     get_verifier_index,
-    list_removed_verifiers,
     select_members,
+)
+
+UNREADABLE_ADVICE = (
+    "Nothing was restored, because evicted workers could return. Make these sources readable, or "
+    "pass --allow-outdated to use what can be read, and repeat the other evictions and revocations "
+    "before `stagewise resume`."
 )
 
 
@@ -65,79 +67,85 @@ class RestoreResult(NamedTuple):
     is_paused: bool
     eviction_count: int
     revocation_count: int
+    pin_count: int
     verifier_names: list[str]
+    successor_id: str | None
+    """Set if the run had ended. It then stays so."""
     warnings: list[str]
 
 
 def restore_backup(
-    source: Location, run_directory: RunDirectory, is_paused: bool, survivors: Sequence[Path] = ()
+    source: Location,
+    run_directory: RunDirectory,
+    is_paused: bool,
+    survivors: Sequence[Path] = (),
+    allows_outdated: bool = False,
 ) -> RestoreResult:
     """Fill the verifiers of `run_directory`, from which the other nodes copy what they need.
 
-    `survivors` are further directories that may have later evictions and revocations.
+    `survivors` are further directories that may have later evictions and revocations. Without
+    `allows_outdated`, an unreadable source of those is an error.
     """
     with open_backup_files(source) as backup:
-        return _restore_files(source, backup, run_directory, is_paused, survivors)
+        manifest, state = read_backup(source, backup)
+        if needs_copy(run_directory):
+            create_copy(RunDirectory(backup), state.verifiers, run_directory.path.resolve())
+        names = _check_destination(run_directory, manifest)
+        exclusions = _collect_exclusions(source, backup, manifest, state, run_directory, survivors)
+        if exclusions.errors and not allows_outdated:
+            raise DeploymentError("\n".join([*exclusions.errors, UNREADABLE_ADVICE]))
+        recorded = state.verifiers or RunDirectory(backup).read_config().cluster.verifiers
+        members = _select_members(recorded, exclusions.latest_state, run_directory, names)
+        cluster = select_members(run_directory.read_config().cluster, members)
+        holder_names = [name for name in names if name in get_verifier_addresses(cluster)]
+        _copy_blobs(
+            source, run_directory, _assign_blobs(state, holder_names, manifest.omitted_steps)
+        )
+        _rename_monitoring_directories(run_directory)
+        # No source shows that it is complete. Only a local run's workers are all the operator's.
+        is_paused |= FIRST_COORDINATOR_NAME not in run_directory.list_credential_names()
+        is_paused |= bool(exclusions.list_warnings())
+        verifiers = () if members == recorded else cluster.verifiers
+        copy_id, history_id = run_directory.read_copy_id(), exclusions.last_history_id
+        restore = Restore(manifest.unix_time, copy_id, verifiers, history_id)
+        succession = exclusions.find_succession(cluster.verifiers)
+        records = list_carried_records(
+            state, restore, manifest.omitted_steps, exclusions, succession, is_paused
+        )
+        for name in names:
+            entries = _extend_ledger(backup, state, records)
+            write_ledger(run_directory.get_node_directory(name), entries)
+    return RestoreResult(
+        manifest,
+        is_paused or state.is_paused,
+        sum(isinstance(record, Eviction) for record in records),
+        sum(len(record.invitation_ids) for record in records if isinstance(record, Revocation)),
+        sum(record.is_pinned for record in records if isinstance(record, CheckpointPin)),
+        list(get_verifier_addresses(cluster)),
+        succession.run_id if succession else None,
+        exclusions.list_warnings(),
+    )
 
 
-def _restore_files(
-    source: Location,
-    backup: Path,
-    run_directory: RunDirectory,
-    is_paused: bool,
-    survivors: Sequence[Path],
-) -> RestoreResult:
-    """`backup` has the files of `source`, except perhaps the blobs."""
-    manifest, state = read_backup(source, backup)
-    if is_empty(run_directory.path):
-        create_copy(RunDirectory(backup), state.verifiers, run_directory.path.resolve())
-    verifier_names = _check_destination(run_directory, manifest)
-    exclusions = _collect_exclusions(source, backup, manifest, state, run_directory, survivors)
-    recorded = state.verifiers or RunDirectory(backup).read_config().cluster.verifiers
-    members = _select_members(recorded, exclusions.latest_state, run_directory, verifier_names)
-    holder_names = [name for name in verifier_names if name not in list_removed_verifiers(members)]
-    cluster, sources = run_directory.read_config().cluster, [source]
-    for name, blob_ids in _assign_blobs(state, holder_names, manifest.omitted_steps).items():
+def _copy_blobs(
+    source: Location, run_directory: RunDirectory, assigned: dict[str, list[BlobId]]
+) -> None:
+    sources = [source]
+    for name, blob_ids in assigned.items():
         try:
             directory = run_directory.get_node_directory(name)
             asyncio.run(transfer_blobs(run_directory, blob_ids, sources, directory))
             sources.insert(0, directory)
         except BlobUnavailableError as error:
             raise DeploymentError(f"{source} has a damaged or missing blob, and {error}") from error
-    # Monitoring outputs would skip the new records, whose indices they have already seen.
+
+
+def _rename_monitoring_directories(run_directory: RunDirectory) -> None:
+    """Monitoring outputs would skip the new records, whose indices they have already seen."""
     for name in run_directory.list_credential_names():
         if (directory := run_directory.get_monitoring_directory(name)).exists():
             directory.rename(f"{directory}.before-restore-{time.time():.0f}")
             sync_directory(directory.parent)
-    # No source shows that it is complete. Only a local run's workers are all the operator's own.
-    is_paused |= FIRST_COORDINATOR_NAME not in run_directory.list_credential_names()
-    is_paused |= bool(exclusions.list_warnings())
-    decisions = list_missing_evictions(state, exclusions.invitations, exclusions.evicted_keys)
-    unused_ids = sorted(exclusions.invitations.keys() - state.used_invitation_ids)
-    verifiers = () if members == recorded else select_members(cluster, members).verifiers
-    restore = Restore(manifest.unix_time, run_directory.read_copy_id())
-    records = [
-        # `Restore` keeps exactly the checkpoints that are pinned at that point.
-        *(CheckpointPin(step, is_pinned=False) for step in manifest.omitted_steps),
-        restore,
-        *([Pause(True)] if is_paused else []),
-        *(Eviction((decision,)) for decision in decisions),
-        *map(Revocation, split_invitation_ids(unused_ids)),
-    ]
-    if keys := exclusions.evicted_keys.difference(state.workers_by_key, state.revoked_keys):
-        records.append(Revocation((), tuple(sorted(keys))))
-    # It comes last, so that the ledger of a verifier with fewer sources is a prefix of this one.
-    if verifiers or exclusions.last_history_id > state.history_id:
-        records.append(
-            Restore(manifest.unix_time, restore.copy_id, verifiers, exclusions.last_history_id)
-        )
-    for name in verifier_names:
-        write_ledger(run_directory.get_node_directory(name), _extend_ledger(backup, state, records))
-    counts = len(decisions), len(unused_ids)
-    names = list(get_verifier_addresses(select_members(cluster, members)))
-    return RestoreResult(
-        manifest, is_paused or state.is_paused, *counts, names, exclusions.list_warnings()
-    )
 
 
 def _select_members(
@@ -177,19 +185,20 @@ def _collect_exclusions(
     exclusions.read_directory(run_directory.path)
     if manifest.source_directory is not None:
         exclusions.read_directory(Path(manifest.source_directory))
-
-    def is_later_backup(path: Path) -> bool:
-        with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-            other = msgspec.json.decode(path.read_bytes(), type=Manifest)
-            return other.run_id == manifest.run_id and other.unix_time > manifest.unix_time
-        return False
-
-    with exclusions.report_error(f"a backup beside {source}"):
-        for neighbour in list_neighbours(source, is_later_backup):
-            with exclusions.report_error(neighbour), open_backup_files(neighbour) as directory:
-                exclusions.read_directory(directory)
     for directory in survivors:
         exclusions.read_directory(directory, accepts_copies=True)
+    later_backups = []
+    with exclusions.report_error(f"a backup beside {source}"):
+        for neighbour in list_neighbours(source):
+            with exclusions.report_error(neighbour):
+                if other := read_later_manifest(neighbour, manifest.unix_time):
+                    later_backups.append((other, neighbour))
+    # In this order, the backup of an ended phase names the run ID of the next one.
+    for other, neighbour in sorted(later_backups, key=lambda item: item[0].unix_time):
+        if other.run_id in exclusions.list_phase_ids():
+            with exclusions.report_error(neighbour), open_backup_files(neighbour) as directory:
+                exclusions.read_directory(directory)
+    exclusions.add_later_phases()
     return exclusions
 
 
@@ -205,6 +214,7 @@ def _check_destination(run_directory: RunDirectory, manifest: Manifest) -> list[
         raise DeploymentError(
             f"the backup is of run {manifest.run_id}, but {run_directory.path} is of run {run_id}"
         )
+    _quarantine_partial_restore(run_directory, names)
     if run_directory.has_ledger():
         raise DeploymentError(
             f"{run_directory.path} has a ledger, which may be newer than the backup. To discard "
@@ -218,6 +228,16 @@ def _check_destination(run_directory: RunDirectory, manifest: Manifest) -> list[
                 "itself. To discard it, stop every trusted node and move its nodes/ away."
             )
     return names
+
+
+def _quarantine_partial_restore(run_directory: RunDirectory, verifier_names: list[str]) -> None:
+    """Undo a restore that was interrupted between two verifiers, unless the run has started."""
+    paths = list(run_directory.path.glob(f"nodes/*/{LEDGER_FILE_NAME}"))
+    if {path.parent.name for path in paths} < set(verifier_names):
+        with suppress(StorageError):
+            if all(read_state(path.parent).needs_unused_epoch for path in paths):
+                for path in paths:
+                    LedgerFile(path.parent).quarantine_file()
 
 
 def _assign_blobs(

@@ -10,11 +10,25 @@ from typing import Any
 import msgspec
 
 from stagewise.config import ClusterConfig
-from stagewise.deployment.access.exclusions import Exclusions, get_exclusions, read_exclusions
+from stagewise.deployment.access.exclusions import (
+    Exclusions,
+    get_exclusions,
+    merge_invitations,
+    read_exclusions,
+)
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.ledger.reported_position import POSITION_FILE_NAME, read_position_file
+from stagewise.deployment.ledger.reported_position import (
+    HISTORY_FILE_NAME,
+    POSITION_FILE_NAME,
+    read_position_file,
+)
+from stagewise.deployment.phases.successor import FILE_NAME as SUCCESSOR_FILE_NAME
+from stagewise.deployment.phases.successor import (
+    Successor,
+    read_successor,
+)
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.records import Evidence
+from stagewise.protocol.records import Evidence, Succession
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.errors import StorageError
 from stagewise.storage.etcd_log import open_shared_log
@@ -34,13 +48,21 @@ class SurvivingExclusions:
         self._evicted_ids: set[int] = set()
         self._unknown_workers: dict[int, str] = {}
         self._ignored_ids: dict[Path, set[str]] = {}
-        self._errors: list[str] = []
+        self._warnings: list[str] = []
+        self._other_runs: list[Exclusions] = []
+        self._successors: set[tuple[str, str]] = set()
+        """The run ID of each ended phase, with that of its successor."""
+        self._stored_successor: Successor | None = None
+        self.errors: list[str] = []
+        """One for each source that may have bans, and cannot be read."""
         self.invitations: dict[str, Evidence | None] = {}
         self.evicted_keys: set[bytes] = set()
         self.last_history_id = 0
         """The highest `LedgerState.history_id` in the sources."""
         self.latest_state = backup_state
         """Of the backup, or of a later ledger of the run that is restored."""
+        if backup_state.succession:
+            self._successors.add((backup_state.run_id, backup_state.succession.run_id))
 
     def list_warnings(self) -> list[str]:
         known_ids = self.invitations.keys() | get_exclusions(self._state).invitations
@@ -51,7 +73,8 @@ class SurvivingExclusions:
             if invitation_ids - known_ids
         ]
         return (
-            self._errors
+            self.errors
+            + self._warnings
             + ignored
             + [
                 f"worker {worker_id}, {name!r}, joined after the backup and was evicted. Its "
@@ -66,23 +89,59 @@ class SurvivingExclusions:
 
         Unless `accepts_copies`, those of a trial in another directory are ignored.
         """
-        files = list(_iterate_files(directory))
+        files = list(self._iterate_files(directory))
         ledger_names = LEDGER_FILE_NAME, DAMAGED_FILE_NAME
         found = [self._read_ledger(path) for path in files if path.name in ledger_names]
         for path in (path for path in files if path.match("exclusions/*.json")):
             with self.report_error(path):
                 found.append(read_exclusions(path))
-        for path in (path for path in files if path.name == POSITION_FILE_NAME):
+        for path in (
+            path for path in files if path.name in (POSITION_FILE_NAME, HISTORY_FILE_NAME)
+        ):
             if position := read_position_file(path, self._state.run_id):
                 self.last_history_id = max(self.last_history_id, position.history_id)
         for log_directory in {path.parent for path in files if path.match("events.jsonl*")}:
             with self.report_error(log_directory):
                 found.append(self._read_event_logs(log_directory))
-        for item in (item for item in found if item.run_id == self._state.run_id):
-            if accepts_copies or item.copy_id in self._copy_ids:
+        for path in (path for path in files if path.name == SUCCESSOR_FILE_NAME):
+            with self.report_error(path):
+                self._read_successor(RunDirectory(path.parent))
+        for item in found:
+            if item.run_id != self._state.run_id:
+                if accepts_copies or item.copy_id in ("", *self._copy_ids):
+                    self._other_runs.append(item)
+            elif accepts_copies or item.copy_id in self._copy_ids:
                 self._add_exclusions(item)
             else:
                 self._ignored_ids.setdefault(directory, set()).update(item.invitations)
+
+    def list_phase_ids(self) -> set[str]:
+        """Return the ID of the run, and of each later phase that a source has named so far."""
+        run_ids = {self._state.run_id}
+        while later := {new for old, new in self._successors if old in run_ids} - run_ids:
+            run_ids |= later
+        return run_ids
+
+    def add_later_phases(self) -> None:
+        """Add the bans of the later phases. Call it after all sources have been read."""
+        phase_ids = self.list_phase_ids()
+        for item in (item for item in self._other_runs if item.run_id in phase_ids):
+            self._add_exclusions(item)
+
+    def find_succession(self, verifiers: tuple[str, ...]) -> Succession | None:
+        """Return the end of the run that is restored. `verifiers` stand in for unknown ones."""
+        if self.latest_state.succession and self.latest_state.copy_id == self._copy_id:
+            return self.latest_state.succession
+        successor = self._stored_successor
+        return Succession(successor.run_id, verifiers) if successor else None
+
+    def _read_successor(self, directory: RunDirectory) -> None:
+        if (successor := read_successor(directory)) is None:
+            return
+        run_id = directory.load_any_credentials().run_id
+        self._successors.add((run_id, successor.run_id))
+        if (run_id, directory.read_copy_id()) == (self._state.run_id, self._copy_id):
+            self._stored_successor = successor
 
     def read_etcd(self, cluster: ClusterConfig, external_id: str) -> None:
         state = LedgerState()
@@ -101,10 +160,11 @@ class SurvivingExclusions:
 
     def _add_exclusions(self, exclusions: Exclusions) -> None:
         self.evicted_keys.update(exclusions.evicted_keys)
-        for invitation_id, evidence in exclusions.invitations.items():
-            self.invitations[invitation_id] = self.invitations.get(invitation_id) or evidence
+        merge_invitations(self.invitations, exclusions.invitations)
 
     def _get_exclusions(self, state: LedgerState) -> Exclusions:
+        if state.succession:
+            self._successors.add((state.run_id, state.succession.run_id))
         if state.run_id == self._state.run_id:
             self._evicted_ids.update(state.evictions)
             self.last_history_id = max(self.last_history_id, state.history_id)
@@ -132,7 +192,7 @@ class SurvivingExclusions:
                 case {"event": "genesis"}:
                     run_id = event.get("run_id")
                 case {"event": "eviction", "worker_id": worker_id} if run_id is None:
-                    self._errors.append(
+                    self._warnings.append(
                         f"{directory} has the eviction of worker {worker_id}, and does not name "
                         "its run. If it is of this one, repeat the eviction."
                     )
@@ -175,12 +235,31 @@ class SurvivingExclusions:
             return owner.load_any_credentials().run_id, owner.read_copy_id()
         return run_id, self._state.copy_id
 
+    def _iterate_files(self, directory: Path) -> Iterator[Path]:
+        """Follow symbolic links, because `nodes/` is often one, but enter no directory twice."""
+
+        def report_unreadable(error: OSError) -> None:
+            is_absent = isinstance(error, FileNotFoundError | NotADirectoryError)
+            # Only root can list the `lost+found` of a mount point.
+            if not is_absent and Path(error.filename).name != "lost+found":
+                with self.report_error(error.filename):
+                    raise error
+
+        visited = set()
+        walk = os.walk(directory, onerror=report_unreadable, followlinks=True)
+        for parent, subdirectories, names in walk:
+            if (resolved := os.path.realpath(parent)) in visited:
+                subdirectories.clear()
+            else:
+                visited.add(resolved)
+                yield from (Path(parent, name) for name in names)
+
     @contextlib.contextmanager
     def report_error(self, source: object) -> Iterator[None]:
         try:
             yield
         except (DeploymentError, OSError, StorageError, msgspec.ValidationError) as error:
-            self._errors.append(f"{source} may have further evictions or revocations: {error}")
+            self.errors.append(f"{source} may have further evictions or revocations: {error}")
 
 
 def _rank_state(state: LedgerState) -> tuple[int, int]:
@@ -191,17 +270,6 @@ def _rank_state(state: LedgerState) -> tuple[int, int]:
 def _apply_entries(state: LedgerState, entries: Iterable[Entry]) -> None:
     for entry in entries:
         state.apply(entry.decode_record(), entry.hash)
-
-
-def _iterate_files(directory: Path) -> Iterator[Path]:
-    """Follow symbolic links, because `nodes/` is often one, but enter no directory twice."""
-    visited = set()
-    for parent, subdirectories, names in os.walk(directory, followlinks=True):
-        if (resolved := os.path.realpath(parent)) in visited:
-            subdirectories.clear()
-        else:
-            visited.add(resolved)
-            yield from (Path(parent, name) for name in names)
 
 
 def _iterate_events(directory: Path) -> Iterator[dict[str, Any]]:

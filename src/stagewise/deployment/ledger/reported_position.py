@@ -1,6 +1,7 @@
 """The last ledger position that a command has seen, which is the operator's receipt.
 
-Only the directory of `init` stores it. Any other shares the disk of a node.
+Only the directory of `init` stores it. Any other shares the disk of a node. Its bundles get the
+position of the highest restored history, which a restore into a new copy of one must outrank.
 """
 
 import contextlib
@@ -14,6 +15,7 @@ from stagewise.files import write_json
 from stagewise.protocol.storage import LedgerPosition
 
 POSITION_FILE_NAME = "ledger-position.json"
+HISTORY_FILE_NAME = "last-history.json"
 
 
 class _StoredPosition(msgspec.Struct, frozen=True):
@@ -48,3 +50,13 @@ def store_reported_position(run_directory: RunDirectory, position: LedgerPositio
         run_id = run_directory.load_any_credentials().run_id
         with contextlib.suppress(OSError):  # The directory may be a read-only archive.
             write_json(run_directory.path / POSITION_FILE_NAME, _StoredPosition(run_id, position))
+            _store_last_history(run_directory, _StoredPosition(run_id, position))
+
+
+def _store_last_history(run_directory: RunDirectory, stored: _StoredPosition) -> None:
+    if not stored.position.history_id:
+        return
+    for run_file in run_directory.bundles_directory.glob("verifier-*/run.toml"):
+        previous = read_position_file(path := run_file.with_name(HISTORY_FILE_NAME), stored.run_id)
+        if previous is None or previous.history_id < stored.position.history_id:
+            write_json(path, stored)

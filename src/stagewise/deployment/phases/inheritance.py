@@ -46,6 +46,7 @@ def create_inheritance(
         committed_step_counts=dict(state.committed_step_counts),
         accepted_microbatch_counts=state.accepted_microbatch_counts,
         audited_microbatch_counts=state.audited_microbatch_counts,
+        evicted_invitation_ids=tuple(sorted(state.evicted_invitation_ids)),
     )
 
 

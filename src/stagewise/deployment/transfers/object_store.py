@@ -48,6 +48,11 @@ class ObjectDirectory:
             for path in sorted(paths - {self._path, parent})
         ]
 
+    def get_modification_time(self, name: str) -> float:
+        """Return a Unix time. An object in an archive class has one, although it is unreadable."""
+        with self._convert_errors(f"get the time of {name} in"):
+            return self._file_system.modified(f"{self._path}/{name}").timestamp()
+
     def download_file(self, name: str, destination: Path) -> bool:
         """Return False if there is no such object."""
         create_directory(destination.parent)

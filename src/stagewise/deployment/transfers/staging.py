@@ -94,7 +94,12 @@ def stage_output(output: Location, last_name: str, scratch_parent: Path) -> Iter
         with stage_directory(output, last_name, is_private=True) as path:
             yield Staging(path)
         return
-    _check_empty(output, last_name, lock_name := LOCK_PREFIX + secrets.token_hex(8))
+    try:
+        _check_empty(output, last_name, lock_name := LOCK_PREFIX + secrets.token_hex(8))
+    except DeploymentError as error:
+        # `s3fs` follows an empty listing with a read. The check after the lock needs none.
+        if not isinstance(error.__cause__, PermissionError):
+            raise
     with create_scratch_directory(scratch_parent) as directory:
         executor = ThreadPoolExecutor(UPLOAD_CONCURRENCY)
         upload = _Upload(Path(directory), output, executor)
