@@ -93,6 +93,8 @@ class HostedStage:
         self._storage = StageStorage(self._host, config, self._layout, blobs)
         self._has_changed = asyncio.Event()
         self._operations: dict[AttemptId, asyncio.Task[Message]] = {}
+        self._refused_attempts: set[AttemptId] = set()
+        """The leader has begun to refuse them, and the ledger does not have their records yet."""
         self._inboxes: defaultdict[AttemptId, Inbox] = defaultdict(Inbox)
         self._serving: asyncio.Task[None] | None = None
         self._delta_history: DeltaHistory | None = None
@@ -128,6 +130,7 @@ class HostedStage:
         for attempt in list(self._operations):
             if not is_attempt_open(attempt, ledger):
                 self._operations.pop(attempt).cancel()
+                self._refused_attempts.discard(attempt)
         for attempt in list(self._inboxes):
             if attempt.epoch <= ledger.epoch and not is_attempt_open(attempt, ledger):
                 del self._inboxes[attempt]
@@ -169,6 +172,10 @@ class HostedStage:
     async def handle_request(self, request: StageMessage, send: Sender) -> Message:
         """Run one phase of an attempt, after ending its phase that still runs."""
         self._get_stage(request)
+        if isinstance(request, FinishAudits | Abort):
+            self._refused_attempts.add(request.attempt)
+        elif request.attempt in self._refused_attempts:  # It was sent on an earlier connection.
+            raise RequestError("stalled", "the attempt is already refused")
         while (
             previous := self._operations.get(request.attempt)
         ) is not None and not previous.done():

@@ -102,6 +102,8 @@ class Cluster:
         self.removed_machines: list[Machine] = []
         """Former verifiers. They are in no other list."""
         self._operator_request: Message | None = None
+        self.confirmed_requests: list[Message] = []
+        """The operator's requests that a coordinator has answered without an error."""
         self.workers = [machine for machines in self.stage_workers for machine in machines]
         self.machines = [*self.trusted_machines, *self.relays, *self.workers]
         self.operator = Machine(
@@ -194,6 +196,7 @@ class Cluster:
             reply_type = _REPLY_TYPES.get(type(request), Applied)
             with contextlib.suppress(ConnectionError, RequestError):
                 await peers.call(coordinator.name, request, reply_type)
+                self.confirmed_requests.append(request)
 
         self._install_credentials(host)
         peers = Peers(host, self.config.cluster)

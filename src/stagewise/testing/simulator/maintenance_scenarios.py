@@ -66,21 +66,7 @@ class RemovalSimulation(EpisodeSimulation):
             cluster.start_operator(request)
         if victim in cluster.verifiers and not self.durability.is_repaired:
             victim.start_process()  # With a second lost disk, no guarantee would apply.
-        for _ in range(COMMAND_COUNT):
-            await self._wait_until(
-                lambda: victim not in cluster.verifiers or cluster.operator.process is None,
-                COMMAND_TIMEOUT_SECONDS,
-            )
-            await self.require_commits(1)
-            if victim not in cluster.verifiers:
-                break
-            # The leader rightly refuses while too few of the others are healthy.
-            await self._wait_until(
-                lambda: not self._has_other_fault(victim), COMMAND_TIMEOUT_SECONDS
-            )
-            cluster.start_operator(request)
-        else:
-            raise ViolationError("progress", f"{victim.name} stays: {self._describe_stalls()}")
+        await self._require_removal(victim, request)
         await asyncio.sleep(generator.choice([0.0, 0.2, 3.0]))
         victim.cut_power()
         if image := generator.choice(
@@ -88,6 +74,30 @@ class RemovalSimulation(EpisodeSimulation):
         ):
             victim.disk.restore_image(image)
             victim.start_process()
+
+    async def _require_removal(self, victim: Machine, request: RemoveVerifiers) -> None:
+        """Repeat a command only if a fault, or the recovery from one, explains its failure."""
+        cluster, healthy_epoch = self.cluster, None
+        for _ in range(COMMAND_COUNT):
+            await self._wait_until(
+                lambda: victim not in cluster.verifiers or cluster.operator.process is None,
+                COMMAND_TIMEOUT_SECONDS,
+            )
+            is_explained = self.timeline.epoch != healthy_epoch or self._has_other_fault(victim)
+            await self.require_commits(1)
+            if victim not in cluster.verifiers:
+                return
+            if request in cluster.confirmed_requests:
+                raise ViolationError("P2", f"the confirmed removal of {victim.name} is lost")
+            if not is_explained:
+                break
+            # The leader rightly refuses while too few of the others are healthy.
+            await self._wait_until(
+                lambda: not self._has_other_fault(victim), COMMAND_TIMEOUT_SECONDS
+            )
+            healthy_epoch = self.timeline.epoch
+            cluster.start_operator(request)
+        raise ViolationError("progress", f"{victim.name} stays: {self._describe_stalls()}")
 
     def _has_other_fault(self, victim: Machine) -> bool:
         names = tuple(item.name for item in self.cluster.verifiers if item is not victim)
