@@ -90,6 +90,18 @@ def test_running_leader_decides_the_entry_on_any_quorum(hosts, confirmed_length)
         assert read_certain_length(cluster, copies, leader) == min(confirmed_length, 5)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no log records what a command read")
+def test_entry_that_the_leader_never_wrote_is_not_reported_and_then_omitted():
+    cluster, names = create_cluster("ab"), ["verifier-0", "verifier-1"]
+    first_length = read_certain_length(cluster, create_mirror_copies(names, names))
+    coordinator = dataclasses.replace(
+        create_copy(RECORDS, "coordinator-0", 4, 4), colocated_verifiers=()
+    )
+    old_disk = create_copy(RECORDS, "verifier-0", 4, 4)
+    second_length = read_certain_length(cluster, [coordinator, old_disk])
+    assert None in (first_length, second_length) or second_length >= first_length
+
+
 def test_leader_of_a_later_epoch_is_no_evidence_for_the_entry():
     cluster, names = create_cluster("abc"), ["verifier-0", "verifier-1"]
     leader = CoordinatorStatus(NodeLocation(()), True, True, (), 2, 2, 6, "")

@@ -90,6 +90,54 @@ async def test_replacement_leaves_no_majority_that_knows_nothing_of_it():
     await cluster.check_convergence()
 
 
+@pytest.mark.parametrize("is_leader_cut_off", [False, True])
+@use_virtual_time
+async def test_replaced_verifier_of_four_forms_no_quorum_with_one_old_disk(is_leader_cut_off):
+    cluster = VirtualCluster(4, coordinator_count=2)
+    locate_nodes(cluster, "abcd", "ef")
+    cluster.needs_receipts = True
+    cluster.start()
+    await cluster.check_convergence()
+    (standby,) = set(cluster.coordinators) - {cluster.leader}
+    cut_off_name, other_name = (cluster.leader, standby)[:: 1 if is_leader_cut_off else -1]
+    resume_nodes = suspend_nodes(cluster, ["verifier-0"])
+    for name in ("verifier-2", cut_off_name):
+        cluster.processes[name].is_paused = True
+    old_disk = cluster.copy_disk("verifier-1")
+    locate_nodes(cluster, "gbcd", "ef")
+    cluster.crash_node(other_name)
+    cluster.start("verifier-0", other_name)
+    async with cluster.present_receipts(cluster.nodes["verifier-1"].state):
+        await cluster.wait_for_appends(5)
+    for name in ("verifier-0", "verifier-1", "verifier-3", other_name):
+        cluster.crash_node(name)
+    cluster.logs["verifier-1"] = old_disk
+    assign_machines(cluster, "abcd", "ef")
+    cluster.start("verifier-1")
+    resume_nodes()
+    for name in ("verifier-2", cut_off_name):
+        cluster.resume(name)
+    await cluster.assert_stalled()
+
+
+@pytest.mark.parametrize("is_standby_down", [False, True])
+@use_virtual_time
+async def test_three_of_four_continue_after_a_restart(is_standby_down):
+    cluster = VirtualCluster(4, coordinator_count=2)
+    locate_nodes(cluster, "abcd", "ef")
+    cluster.needs_receipts = True
+    cluster.start(*cluster.verifiers, "coordinator-0")
+    await cluster.wait_for_appends(5)
+    if not is_standby_down:
+        cluster.start()
+        await cluster.check_convergence()
+    cluster.crash_node("verifier-1", "verifier-3")
+    cluster.start("verifier-1")
+    state = cluster.nodes["coordinator-0"].state
+    async with cluster.present_receipts(state, None if is_standby_down else []):
+        await cluster.wait_for_appends(5)
+
+
 @use_virtual_time
 async def test_bare_majority_elects_no_coordinator_that_has_moved_only_in_dns(monkeypatch):
     def locate_on_other_machine(*arguments):

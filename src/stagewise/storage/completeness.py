@@ -41,9 +41,10 @@ def has_complete_copy(
 
 
 def has_current_copy(quorum: Quorum, replies: Mapping[str, DiskReport]) -> bool:
-    """Return whether each quorum includes a mirror that has kept running."""
+    """Return whether each quorum includes a mirror that has kept running, and was not replaced."""
     current_names = {name for name, reply in replies.items() if reply.is_current}
-    return not quorum.can_confirm(set(quorum.names) - current_names)
+    is_bypassed = quorum.can_confirm(set(quorum.names) - current_names)
+    return not (is_bypassed or quorum.may_hide_replacement(replies))
 
 
 def has_receipts(state: LedgerState, evidence: OutsideEvidence) -> bool:

@@ -107,6 +107,15 @@ class Quorum:
         candidates = (empty | (restarted & domain) for domain in self.list_failure_domains())
         return [names for names in candidates if self.can_confirm(missing | names)]
 
+    def may_hide_replacement(self, replies: Mapping[str, DiskReport]) -> bool:
+        """Return whether the missing and the restarted mirrors may have replaced a current one.
+
+        Half of the verifiers suffice for that, and the replaced process may still answer.
+        """
+        current = {name for name, reply in replies.items() if reply.is_current}
+        is_even = not (self.can_confirm(current) or self.can_confirm(set(self.names) - current))
+        return is_even and len(replies) < len(self.names) and self.can_confirm(replies)
+
     def describe_uncertainty(self, replies: Mapping[str, DiskReport]) -> str | None:
         """Return the cause and the repair, if a majority replies and that is not certain."""
         if self.is_certain(replies) or len(replies) < self.majority:

@@ -362,6 +362,8 @@ class Replicator:
             if max(status.candidacy_epoch, status.confirmed_epoch) > self._epoch:
                 raise LeadershipLostError(f"{name} knows of a later epoch")
         is_safe = await self._witnesses.rule_out_loss(quorums, replies, others)
+        if self._may_hide_replacement(follower, replies):
+            is_safe &= self._witnesses.include_every_leader(others)
         needs_receipts = not is_safe and await self._witnesses.rule_out_loss(
             quorums, replies, others, has_receipts=True
         )
@@ -491,7 +493,15 @@ class Replicator:
             return False
         replies = self._select_later_replies(follower)
         quorums = self._get_electing_quorums()
-        return all(quorum.is_certain(quorum.select_replies(replies)) for quorum in quorums)
+        is_certain = all(quorum.is_certain(quorum.select_replies(replies)) for quorum in quorums)
+        return is_certain and not self._may_hide_replacement(follower, replies)
+
+    def _may_hide_replacement(self, follower: _Follower, replies: dict[str, _Follower]) -> bool:
+        """The election has required outside evidence for the incarnations that it saw."""
+        return follower.restart_round > 0 and any(
+            quorum.may_hide_replacement(quorum.select_replies(replies))
+            for quorum in self._get_electing_quorums()
+        )
 
 
 def _notify_waiters(event: asyncio.Event) -> None:

@@ -147,7 +147,7 @@ class Witnesses:
             return False
         coordinators = [self.get_status(), *others.values()]
         witnesses = []
-        if self._include_every_leader(others) and not any(
+        if self.include_every_leader(others) and not any(
             map(self._names_other_coordinator, replies.values())
         ):
             witnesses.append(_locate_coordinators(quorums, coordinators))
@@ -276,7 +276,7 @@ class Witnesses:
         hosts = reply.coordinator_hosts
         return not reply.is_current and hosts != self.coordinator_hosts[: len(hosts)]
 
-    def _include_every_leader(self, others: Mapping[str, CoordinatorStatus]) -> bool:
+    def include_every_leader(self, others: Mapping[str, CoordinatorStatus]) -> bool:
         """Return whether no coordinator can have confirmed a record that the local log lacks."""
         counts = [len(item.topology.coordinator_hosts) for item in self._chain.list_memberships()]
         return (
