@@ -26,7 +26,7 @@ def test_backup_keeps_no_blob_of_a_failed_attempt(tmp_path, monkeypatch):
         machines.wait_for_more_steps(1)
         machines.pause_run()
         monkeypatch.setattr(backup, "transfer_blobs", fail_after_transfer)
-        monkeypatch.setattr(backup, "_suspend_verifier_collection", train_more_steps)
+        monkeypatch.setattr(backup, "suspend_verifier_collection", train_more_steps)
         invoke_command("backup", machines.operator, "-o", output := tmp_path / "backup")
     expected_names = set(map(str, read_state(output).get_current_blobs(0)))
     assert {path.name for path in output.glob("blobs/*")} == expected_names
