@@ -9,7 +9,7 @@ from stagewise.deployment.configuration.launch_settings import lower_quorum, rea
 from stagewise.deployment.ledger.reported_position import HISTORY_FILE_NAME
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Enrolment, Genesis, Restore, WorkerIdentity
-from stagewise.storage.files import read_records
+from stagewise.storage.files import read_records, read_state
 from tests.cluster import create_config, invoke_command
 from tests.deployment.machines import Machines
 from tests.deployment.test_restored_history import restore_deployment, start_worker
@@ -81,3 +81,22 @@ def test_trial_of_a_deployments_backup_needs_only_its_local_workers(tmp_path):
     write_ledger(directory.get_node_directory("verifier-0"), records)
     _, config = lower_quorum(read_launch_settings(directory), config)
     assert config.verification.min_live_workers == 2
+
+
+def test_copy_of_a_discarded_history_is_ignored_while_its_verifier_is_down(tmp_path):
+    with Machines(tmp_path, 3) as machines:
+        operator = machines.operator
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        invoke_command("backup", operator, "-o", tmp_path / "first/backup")
+        for _ in range(10):  # The discarded history is the longer one.
+            invoke_command("pause", operator)
+        machines.kill_nodes()
+        for name in machines.names:
+            shutil.copytree(tmp_path / name / "nodes" / name, operator / "nodes" / name)
+        resume_from_backup(machines, "first")
+        machines.kill_nodes("verifier-2")
+        invoke_command("revoke", machines.create_invitation(), operator)
+        invoke_command("backup", operator, "-o", tmp_path / "second/backup")
+    state = read_state(tmp_path / "second/backup")
+    assert state.is_restored and state.revoked_invitation_ids

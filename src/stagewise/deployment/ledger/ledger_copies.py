@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -98,6 +98,8 @@ async def collect_copies(
                     copies[directory.name] = _read_copy(directory, directory.name in copied_names)
                 except LogDamagedError as error:
                     errors[directory.name] = str(error)
+    for name in await _list_discarded_copies(peers, list(copies.values())):
+        del copies[name]
     ordered = sorted(copies.values(), key=lambda copy: (-copy.state.length, copy.is_running))
     # The state comes last, so that the blobs which it names have not been deleted since.
     while ordered and ordered[0].is_running:
@@ -108,6 +110,18 @@ async def collect_copies(
             errors[name := ordered.pop(0).name] = str(error)
             del copies[name]
     return ordered, {name: errors[name] for name in sorted(errors.keys() - copies)}
+
+
+async def _list_discarded_copies(peers: Peers, copies: list[LedgerCopy]) -> list[str]:
+    """Return the copied directories whose history a restore has replaced in one of `copies`."""
+    if not (copied := [copy for copy in copies if copy.is_copied]):
+        return []
+    history_id = max(copy.state.history_id for copy in copies)
+    if running := [copy for copy in copies if copy.is_running]:
+        with suppress(OSError, RequestError):
+            latest = await _download_state(peers, max(running, key=LedgerCopy.get_position))
+            history_id = max(history_id, latest.state.history_id)
+    return [copy.name for copy in copied if copy.get_position()[0] < history_id]
 
 
 async def request_leader_status(peers: Peers, copies: list[LedgerCopy]) -> CoordinatorStatus | None:

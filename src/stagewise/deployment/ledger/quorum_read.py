@@ -234,11 +234,16 @@ class LedgerView:
             if (length := copy.state.length) not in hashes:
                 hashes[length] = self._read_entries(length - 1)[0].hash
             if hashes[length] != copy.state.head_hash:
+                copied = [
+                    f" {item.name} is the copy in this directory's nodes/{item.name}."
+                    for item in (self._copies[0], copy)
+                    if item.is_copied
+                ]
                 return (
                     f"the ledgers of {self._copies[0].name} ({self.state.length:,} "
                     f"records) and {copy.name} ({length:,} records) are in "
                     "conflict. Stop the node with the wrong one, and move its nodes/ away."
-                )
+                ) + "".join(copied)
         return None
 
     def _apply_tail(self) -> bool:
