@@ -10,11 +10,12 @@ from msgspec.structs import replace
 from stagewise.data import content_hash, fingerprint, near_duplicates, segments
 from stagewise.data.documents import ReadOptions
 from stagewise.data.errors import NoHeldOutDataError
+from stagewise.data.history import list_trained_mixtures
 from stagewise.data.preparation import prepare_token_file
 from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import load_tokenizer
 from stagewise.deployment.configuration.config_warnings import find_config_warnings
-from stagewise.protocol.records import Rollback
+from stagewise.protocol.records import CheckpointPin, Rollback
 from tests.data.corpora import (
     create_config,
     write_megatron_file,
@@ -138,6 +139,21 @@ def test_rollback_restores_the_held_out_part_that_a_revision_trained_on(tmp_path
     assert not run.train_revision(create_config(path)).has_held_out_samples
     run.state.apply(Rollback(1, 0.0))
     assert np.array_equal(read_held_out_part(run.train_revision(create_config(path))), expected)
+
+
+def test_pinned_step_keeps_the_data_that_a_rollback_discards(tmp_path):
+    run, paths = Run(), [write_corpus(tmp_path, documents) for documents in (OTHER, OLD)]
+    for path in paths:
+        run.train_revision(create_config(path))
+    for record in (CheckpointPin(2, True), Rollback(1, 0.0)):
+        run.state.apply(record)
+    sampler = run.start_coordinator(create_config(paths[1], validation_fraction=0.5), 2)
+    assert run.count_trained_held_out_ngrams(sampler) > 0  # The weights of step 1 have not seen it.
+    sampler.follow_periods(run.state.plan_data_periods(sampler.version, 2))
+    assert run.count_trained_held_out_ngrams(sampler) == 0
+    assert len(list_trained_mixtures(run.state.get_data_periods(2), 2)) == 2
+    run.state.apply(CheckpointPin(2, False))
+    assert run.state.get_data_periods(2) == run.state.data_periods
 
 
 def test_copies_of_a_document_in_any_source_are_on_one_side(tmp_path):

@@ -85,7 +85,7 @@ class CommittedModel:
         self._text_token_files = read_text_token_files(run_directory.path, config)
         sample_count = state.cursors.get(self.step, state).next_sample_id
         # After a rollback, only the last of the periods that start together has samples.
-        last_periods = {item.first_sample_id: item for item in state.data_periods}
+        last_periods = {item.first_sample_id: item for item in state.get_data_periods(self.step)}
         periods = [item for start, item in last_periods.items() if start < sample_count]
         self._trained = [item.version for item in periods]
         self._end_token_ids = [key for version in self._trained for key in version.end_token_ids]
@@ -99,7 +99,7 @@ class CommittedModel:
                 "the data on this machine differs from that of the run, so its held-out part may "
                 f"be training data. Copy the files and [data] of revision {self._data.revision}."
             )
-        sampler.follow_periods(self._state.plan_data_periods(sampler.version))
+        sampler.follow_periods(self._state.plan_data_periods(sampler.version, self.step))
         return sampler
 
     def load_stage_weights(self, stage_index: int) -> Tensor:

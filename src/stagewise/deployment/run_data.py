@@ -72,10 +72,10 @@ def publish_data(
 
 def extend_lineage(source: RunDirectory, state: LedgerState, step_count: int) -> Lineage:
     """Return the lineage of a run that starts from `source` after `step_count` steps."""
-    config, periods = source.read_config(), state.data_periods
+    config, periods = source.read_config(), state.get_data_periods(step_count)
     if state.data and not state.data.summaries:  # The files supply what an earlier release omitted.
         with contextlib.suppress(CheckpointError, DataError):
             if (version := open_sampler(source, config).version).is_same_data(state.data):
-                periods = state.plan_data_periods(version)
+                periods = state.plan_data_periods(version, step_count)
     mixtures = list_trained_mixtures(periods, step_count)
     return read_lineage(source, config).add_run(mixtures, state.data)

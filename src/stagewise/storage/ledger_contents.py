@@ -162,6 +162,8 @@ class LedgerContents(msgspec.Struct):
     """Once the run has reached one, its checkpoint is kept beside those of the retention."""
     discarded_checkpoints: dict[int, list[StoredStage]] = {}
     """The pinned steps that a rollback has removed. `checkpoints` never has the same version."""
+    discarded_periods: dict[int, list[DataPeriod]] = {}
+    """For each of `discarded_checkpoints`, the `data_periods` on which it has trained."""
     discarded_step_count: int = 0
     """The committed steps that rollbacks have removed."""
     stale_detectors: list[BlobId | None] = []
@@ -206,6 +208,10 @@ class LedgerContents(msgspec.Struct):
         """Return the stored step 0 and the checkpoints, by step count."""
         initial = {0: self.initial_stages} if self.initial_stages else {}
         return initial | self.checkpoints | self.discarded_checkpoints
+
+    def get_data_periods(self, step_count: int) -> list[DataPeriod]:
+        """Return the periods of the history to which the retained `step_count` belongs."""
+        return self.discarded_periods.get(step_count, self.data_periods)
 
     def get_pinned_blobs(self) -> dict[int, list[BlobId]]:
         """Return the blobs of each pinned step that the run has reached, by step count."""

@@ -224,12 +224,17 @@ class LedgerState(LedgerContents):
             self.data_periods = self.plan_data_periods(record.data)
             self.data = record.data.add_history(self.data) if self.data else record.data
 
-    def plan_data_periods(self, data: DataVersion) -> list[DataPeriod]:
-        """Return what `data_periods` is after an `Epoch` with `data`."""
-        if not data.supersedes(self.data):
-            return self.data_periods
-        position = self.committed_step_count, self.next_sample_id
-        return extend_periods(self.data_periods, data, *position, self.model.sequence_length)
+    def plan_data_periods(
+        self, data: DataVersion, step_count: int | None = None
+    ) -> list[DataPeriod]:
+        """Return the periods of `step_count`, or the current ones, after an `Epoch` with `data`."""
+        periods, position = self.data_periods, (self.committed_step_count, self.next_sample_id)
+        if step_count is not None and step_count in self.discarded_periods:
+            periods = self.discarded_periods[step_count]
+            position = step_count, self.cursors[step_count].next_sample_id
+        elif not data.supersedes(self.data):
+            return periods
+        return extend_periods(periods, data, *position, self.model.sequence_length)
 
     def _apply_initialization(self, record: Initialization) -> None:
         self.initial_stages = [
@@ -348,11 +353,14 @@ class LedgerState(LedgerContents):
         self.stages = [*self.get_retained_stages().get(version, [None] * len(self.stages))]
         cursor = self.cursors[version] if version else self.initial_cursor
         self.next_sample_id, self.retry_counts = cursor.next_sample_id, dict(cursor.retry_counts)
-        self.data_periods = rewind_periods(self.data_periods, version, self.next_sample_id)
         self._restore_credit(cursor)
         for item, stages in self.checkpoints.items():
             if item > version and item in self.pinned_steps:
                 self.discarded_checkpoints[item] = stages
+                self.discarded_periods[item] = rewind_periods(
+                    self.data_periods, item, self.cursors[item].next_sample_id
+                )
+        self.data_periods = rewind_periods(self.data_periods, version, self.next_sample_id)
         self._keep_checkpoints(range(version + 1))
         self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}
         surviving_steps = [item for item in self.recent_steps if item.step < version]
@@ -402,6 +410,7 @@ class LedgerState(LedgerContents):
         else:
             self.pinned_steps.discard(version)
             self.discarded_checkpoints.pop(version, None)
+            self.discarded_periods.pop(version, None)
             if version % self.storage.checkpoint_interval_steps:  # Only the pin has retained it.
                 self.checkpoints.pop(version, None)
             self._apply_retention()
