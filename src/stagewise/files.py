@@ -15,6 +15,9 @@ from typing import BinaryIO
 
 import msgspec
 
+BUFFER_BYTES = 1 << 16
+"""The default is `st_blksize`, which can exceed a block of direct I/O. Python would then copy that
+block into its unaligned buffer."""
 DEFAULT_MODE = 0o666
 PRIVATE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
@@ -70,7 +73,7 @@ def open_temporary_file(directory: Path, mode: int = PRIVATE_MODE) -> Iterator[B
     """Yield a new file, and delete it afterwards unless `rename_file` has moved it."""
     path = os.path.join(directory, f".{secrets.token_hex(8)}.tmp")
     try:
-        with open(path, "xb", opener=functools.partial(os.open, mode=mode)) as file:
+        with open(path, "xb", BUFFER_BYTES, opener=functools.partial(os.open, mode=mode)) as file:
             yield file
     finally:
         with contextlib.suppress(FileNotFoundError):

@@ -49,6 +49,16 @@ def test_large_files_keep_their_content(tmp_path, monkeypatch, size, has_direct_
     asyncio.run(run_test())
 
 
+def test_large_file_is_written_where_the_file_system_prefers_larger_blocks(tmp_path, monkeypatch):
+    def open_file(path, mode="r", buffering=-1, **options):
+        return open(path, mode, BLOCK_BYTES if buffering < 0 else buffering, **options)
+
+    monkeypatch.setattr("stagewise.files.open", open_file, raising=False)
+    content = random.Random(0).randbytes(2 * BLOCK_BYTES + 1)
+    asyncio.run(SystemDisk(tmp_path).write_files({"blob": content}))
+    assert (tmp_path / "blob").read_bytes() == content
+
+
 def test_read_allocates_only_the_size_of_the_file(tmp_path):
     disk = SystemDisk(tmp_path)
     asyncio.run(disk.write_files({"small": b"content"}))
