@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from unittest import mock
 
 import pytest
 
@@ -117,6 +118,29 @@ def test_ended_connection_releases_the_uplink():
         assert live.chunks[-1][0] == pytest.approx(1, rel=0.02)
 
     run_in_virtual_time(run_test())
+
+
+def test_failed_delivery_ends_only_its_connection():
+    def fail_allocation(data):
+        sizes.append(len(data))
+        raise MemoryError
+
+    async def run_test():
+        asyncio.get_running_loop().call_exception_handler = contexts.append
+        link, aborted = Link(LinkProfile(math.inf, 8e6), get_time), mock.Mock()
+        failed = ShapedStream(link, aborted, fail_allocation, aborted.record_end)
+        failed.enqueue_incoming(memoryview(bytes(100_000)))
+        await asyncio.sleep(1)
+        aborted.abort.assert_called_once()
+        failed.enqueue_end()
+        (later := RecordingTransport(link)).stream.enqueue_incoming(memoryview(bytes(100_000)))
+        await asyncio.sleep(1)
+        assert sum(len(chunk) for _, chunk in later.chunks) == 100_000
+        aborted.record_end.assert_called_once()
+
+    sizes, contexts = [], []
+    run_in_virtual_time(run_test())
+    assert len(sizes) == len(contexts) == 1
 
 
 @pytest.mark.parametrize("arguments", [(0, 1, 0), (1, math.nan, 0), (1, 1, -1), (1, 1, math.inf)])

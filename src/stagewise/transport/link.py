@@ -58,14 +58,27 @@ def draw_worker_link(local: LocalConfig, generator: random.Random) -> LinkProfil
 class _Flow:
     """One direction of one connection."""
 
-    def __init__(self, deliver: Callable[[memoryview], None]) -> None:
-        self.deliver = deliver
+    def __init__(self, deliver: Callable[[memoryview], None], abort: Callable[[], None]) -> None:
+        self._deliver, self._abort = deliver, abort
+        self._has_failed = False
         self.chunks: deque[memoryview] = deque()
         self.is_chunk_started = False
         self.queued_byte_count = 0
         self.service_tag = 0
         self.is_discarded = False
         """The connection has ended, so the remaining chunks take no time."""
+
+    def deliver(self, data: memoryview) -> None:
+        """An exception ends only this connection, as it does in a transport without a link."""
+        if self._has_failed and data:  # The stream has a gap. An empty chunk is its end.
+            return
+        try:
+            self._deliver(data)
+        except Exception as error:
+            self._has_failed = True
+            self._abort()
+            context = {"message": "A delivery failed, and ends its connection", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
 
 
 class _Shaper:
@@ -200,8 +213,8 @@ class ShapedStream:
         self._transport = transport
         self._receive_bytes = receive_bytes
         self._handle_end = handle_end
-        self._outgoing = _Flow(self._deliver_outgoing)
-        self._incoming = _Flow(self._deliver_incoming)
+        self._outgoing = _Flow(self._deliver_outgoing, self.abort)
+        self._incoming = _Flow(self._deliver_incoming, self.abort)
         self._is_open = True
         self._is_paused = False
         link.uplink.flow_count += 1
