@@ -1,6 +1,7 @@
 """Real TLS connections on loopback, on uvloop and on the standard event loop."""
 
 import asyncio
+import contextlib
 import gc
 import os
 import random
@@ -254,6 +255,19 @@ def test_idle_anonymous_connections_do_not_lock_out_new_ones(run_with_server):
             await connection.call(Hello(1), Challenge)
         for _, writer in sockets:
             writer.close()
+
+    run_with_server(run_test)
+
+
+def test_waiting_sockets_are_accepted_in_few_iterations_of_the_event_loop(run_with_server):
+    async def run_test(server):
+        address = parse_address(server.listener.address)
+        with contextlib.ExitStack() as stack:
+            for _ in range(100):
+                stack.enter_context(socket.create_connection(address))
+            for _ in range(10):
+                await asyncio.sleep(0)
+            assert len(server.listener._anonymous_sources) == 100
 
     run_with_server(run_test)
 

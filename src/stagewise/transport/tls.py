@@ -48,6 +48,7 @@ _PROTOCOL_NAME = "stagewise/1"
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000
 _SO_MAX_PACING_RATE = 47
 _ACCEPT_RETRY_SECONDS = 0.1
+_MAX_ACCEPTS_PER_ITERATION = 128
 _NEXT_ADDRESS_DELAY_SECONDS = 0.25
 _BURST_GAP_SECONDS = 100e-6
 # OpenSSL keeps a buffer as large as the largest write. This size also stays in the CPU's cache.
@@ -305,21 +306,26 @@ class TlsListener:
         return task
 
     async def _accept_sockets(self, server: socket.socket) -> None:
+        """An iteration of a busy event loop is long, so each accepts many waiting sockets."""
         while True:
             try:
-                accepted, (source, *_) = await self._loop.sock_accept(server)
+                self._admit_socket(*await self._loop.sock_accept(server))
+                with contextlib.suppress(BlockingIOError):
+                    for _ in range(_MAX_ACCEPTS_PER_ITERATION - 1):
+                        self._admit_socket(*server.accept())
             except OSError as error:
                 logger.warning("Cannot accept a connection on %s: %s", self.address, error)
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
-                continue
-            if not self._get_handshake_bucket(source).take_tokens():
-                accepted.close()
-                await asyncio.sleep(0)
-                continue
-            if len(self._anonymous_sources) >= self.max_anonymous_count:
-                self._enforce_anonymous_limit()
-            self._start_handshake(accepted, source)
             await asyncio.sleep(0)  # `sock_accept` does not yield while the backlog is not empty.
+
+    def _admit_socket(self, accepted: socket.socket, address: tuple[str, int]) -> None:
+        if not self._get_handshake_bucket(source := address[0]).take_tokens():
+            accepted.close()
+            return
+        if len(self._anonymous_sources) >= self.max_anonymous_count:
+            self._enforce_anonymous_limit()
+        accepted.setblocking(False)
+        self._start_handshake(accepted, source)
 
     def _start_handshake(self, accepted: socket.socket, source: str) -> None:
         channel = _Channel(self._link, self._accept, self._release_channel)
