@@ -13,11 +13,13 @@ from msgspec.structs import replace
 from stagewise.data import sources
 from stagewise.data.documents import ReadOptions
 from stagewise.data.errors import DataError, NoHeldOutDataError
+from stagewise.data.positional_split import split_by_position
 from stagewise.data.preparation import prepare_token_file
 from stagewise.data.sampler import Sampler
 from stagewise.data.token_files import open_index, open_token_file
 from stagewise.data.tokenizer import load_tokenizer
 from stagewise.model.labels import UNCOUNTED_FLAG, get_token_ids, mark_counted
+from stagewise.protocol.data_records import Split
 from tests.data.corpora import (
     create_config,
     write_chat_tokenizer,
@@ -62,15 +64,13 @@ def test_each_reply_counts_once_and_follows_its_whole_prompt(tmp_path):
         flagged = get_token_ids(sample) | sample & UNCOUNTED_FLAG
         parts = np.split(flagged, np.flatnonzero(flagged != sample))
         counts.update(tuple(part) for part in parts if mark_counted(part).any())
-    assert counts.keys() <= documents and set(counts.values()) == {1}
-    assert len(counts) >= len(documents) - 6  # Each side omits less than one sample.
+    assert counts == dict.fromkeys(documents, 1)
 
 
 def test_conversation_that_exceeds_a_sample_keeps_all_its_counted_tokens(tmp_path):
     path = prepare_conversations(tmp_path, [1, 40], reply_length=20)
     samples = read_pass(create_masked_sampler(path, sequence_length=64, validation_fraction=0))
-    omitted_count = mark_counted(open_token_file(path)).sum() - mark_counted(samples[:, 1:]).sum()
-    assert 0 <= omitted_count <= 64
+    assert mark_counted(samples[:, 1:]).sum() == mark_counted(open_token_file(path)).sum()
 
 
 def test_file_of_release_0_6_0_keeps_its_samples_and_has_another_fingerprint(tmp_path):
@@ -97,6 +97,21 @@ def test_held_out_part_without_a_reply_gives_no_loss(tmp_path):
     assert not sampler.has_held_out_samples and "no reply" in sampler.list_warnings()[0]
     with pytest.raises(NoHeldOutDataError, match="no reply"):
         sampler.get_validation_samples(1)
+
+
+@pytest.mark.parametrize("rule", ["tail", "every_tail", "text_windows"])
+def test_positional_split_keeps_the_document_boundaries(tmp_path, rule):
+    generator = random.Random(0)
+    texts = ["#" + generator.randbytes(generator.choice([1, 3, 40])).hex() for _ in range(200)]
+    (file := tmp_path / "a.jsonl").write_text("\n".join(json.dumps({"text": a}) for a in texts))
+    prepare_token_file([file], ReadOptions(), load_tokenizer("bytes"), path := tmp_path / "a.bin")
+    shards = create_masked_sampler(path).sources[0].shards
+    for windows in split_by_position(shards, 8, Split(rule, 0.2, 9)):
+        assert len(windows) > 100
+        for parts in map(windows.locate_window, range(len(windows))):
+            tokens = np.concatenate([shard.tokens[part] for shard, part in parts])
+            is_start = np.concatenate([shard.mark_document_starts(part) for shard, part in parts])
+            assert np.array_equal(is_start[1:], tokens[1:] == ord("#"))
 
 
 def replace_by_copy(path):

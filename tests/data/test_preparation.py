@@ -61,6 +61,14 @@ def test_forms_of_json_lines_give_the_same_tokens(tmp_path, name, content):
     assert bytes(prepare_tokens(tmp_path, write_file(tmp_path / name, content))) == EXPECTED_BYTES
 
 
+def test_damaged_parquet_page_is_refused_by_its_checksum(tmp_path):
+    table, path = pyarrow.table({"text": ["a document"]}), tmp_path / "a.parquet"
+    pyarrow.parquet.write_table(table, path, compression="none", write_page_checksum=True)
+    path.write_bytes(path.read_bytes().replace(b"a document", b"b document", 1))
+    assert "checksum" in run_prepare_data(tmp_path, path).output
+    assert not list(tmp_path.glob("*.bin"))
+
+
 def test_parquet_column_is_read_across_row_groups(tmp_path):
     table = pyarrow.table({"content": [DOCUMENTS[0], None, *DOCUMENTS[1:]], "id": range(4)})
     pyarrow.parquet.write_table(table, tmp_path / "a.parquet", row_group_size=2)

@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+import transformers
 from msgspec.structs import replace
 
 from stagewise.data.checks import match_data_tokenizer
@@ -69,3 +70,18 @@ def test_export_accepts_the_current_tokenizer_after_a_revision_with_more_tokens(
     recorded = compute_version(current, 1).add_history(compute_version(extended, 0))
     tokenizer = load_tokenizer(str(current.parent / "tokenizer"))
     assert match_data_tokenizer(create_config(current), recorded, tokenizer)
+
+
+@pytest.mark.parametrize("is_bytes", [True, False])
+def test_exported_tokenizer_gains_no_default_token_of_its_model_type(tmp_path, is_bytes):
+    write_tokenizer(tmp_path / "tokenizer")
+    tokenizer = load_tokenizer("bytes" if is_bytes else str(tmp_path / "tokenizer"))
+    expected = tokenizer.vocabulary_size, tokenizer.end_token_id
+    for phase in range(3):
+        (directory := tmp_path / str(phase)).mkdir()
+        for name, content in tokenizer.get_files().items():
+            (directory / name).write_bytes(content)
+        (directory / "config.json").write_text('{"model_type": "qwen2"}')
+        tokenizer = load_tokenizer(str(directory))
+        assert (tokenizer.vocabulary_size, tokenizer.end_token_id) == expected
+        assert len(transformers.PreTrainedTokenizerFast.from_pretrained(directory)) == expected[0]

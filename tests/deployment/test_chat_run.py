@@ -12,7 +12,7 @@ import transformers
 from stagewise.data.checks import describe_missing_part, find_run_tokenizer
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_directory import RunDirectory
-from tests.cluster import invoke_command, start_cluster
+from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.data.corpora import (
     CHAT_TEMPLATE,
     create_config,
@@ -195,3 +195,29 @@ def test_new_tokens_in_the_padding_start_at_the_mean(root, added_count):
     if len(tokenizer) <= ROW_COUNT:
         exact = transformers.AutoModelForCausalLM.from_pretrained(root / "exact")
         assert torch.equal(exact.lm_head.weight, expected.lm_head.weight)
+
+
+def test_step_without_a_counted_token_has_no_loss(tmp_path):
+    write_chat_tokenizer(tmp_path / "tokenizer")
+    prompts = [random.Random(seed).randbytes(300).hex() for seed in range(40)]
+    path = write_conversations(tmp_path / "chat.jsonl", [[text, "yes"] for text in prompts])
+    options = "--format=chat", "--tokenizer", tmp_path / "tokenizer", "-o", tmp_path / "chat.bin"
+    invoke_command("prepare-data", path, *options)
+    overrides = [
+        *create_overrides(12, stage_count=1),
+        f"data.sources={tmp_path / 'chat.bin'}",
+        "data.validation_fraction=0.2",
+        "model.vocabulary_size=300",
+        "model.sequence_length=64",
+        "training.microbatch_count=8",
+        "training.validation_interval_steps=2",
+    ]
+    options = "--run-dir", tmp_path / "run", *(f"--set={item}" for item in overrides)
+    assert "no token counts" in run_command("local", *options).stdout
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    events = (tmp_path / "run/logs/coordinator-0/events.jsonl").read_text().splitlines()
+    commits = [event for event in map(json.loads, events) if event["event"] == "commit"]
+    assert None in summary["losses"] and summary["losses"] == [event["loss"] for event in commits]
+    held_out = [event["validation"]["loss"] for event in commits if event["validation"]]
+    losses = [loss for loss in summary["losses"] if loss is not None]
+    assert held_out and losses and min(*held_out, *losses, summary["validation_loss"]) > 1

@@ -18,6 +18,7 @@ from stagewise.files import replace_file
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
 from stagewise.model.huggingface import SUPPORTED_VALUES, load_checkpoint_weights, read_model_config
+from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
 from stagewise.model.metadata import read_checkpoint_metadata, write_checkpoint_metadata
 from stagewise.model.parity import check_parity
@@ -142,6 +143,17 @@ def test_effective_settings_are_imported_and_exported(tmp_path, checkpoint, chan
     assert type(exported) is type(original)
     for key in ("bos_token_id", "eos_token_id", "max_position_embeddings", "rope_parameters"):
         assert getattr(exported.config, key) == getattr(original.config, key)
+
+
+def test_llama_whose_heads_do_not_divide_the_hidden_size_is_exported(tmp_path):
+    shape = {"hidden_size": 64, "head_count": 3, "head_size": 16, "stage_count": 1}
+    model = ModelConfig(**shape, layer_count=1, sequence_length=SAMPLES.shape[1] - 1)
+    weights = [create_initial_weights(create_layout(model, 0), 0)]
+    export_model(model, weights, tmp_path / "export")
+    exported = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "export")
+    expected = compute_token_losses(model, weights, SAMPLES).mean()
+    torch.testing.assert_close(exported(SAMPLES, labels=SAMPLES).loss, expected)
+    assert read_model_config(str(tmp_path / "export"))["architecture"] == "llama"
 
 
 def test_default_sliding_window_of_mistral_limits_the_sequence_length(checkpoint):

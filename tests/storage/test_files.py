@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from stagewise.storage.chain import Chain
-from stagewise.storage.entry import parse_entries
+from stagewise.storage.entry import FORMAT_VERSION, parse_entries
 from stagewise.storage.errors import FormatVersionError, LogDamagedError, StorageError
 from stagewise.storage.files import (
     create_ledger,
@@ -72,8 +72,8 @@ def test_full_file_is_an_os_error_and_keeps_its_entries(tmp_path):
 
 
 def test_newer_format_is_not_mistaken_for_damage():
-    content = b"\x03" + ENTRIES[0][33:]
-    with pytest.raises(FormatVersionError, match="format version 3"):
+    content = bytes([FORMAT_VERSION + 1]) + ENTRIES[0][33:]
+    with pytest.raises(FormatVersionError, match=f"format version {FORMAT_VERSION + 1}"):
         parse_entries(0, [blake3(content).digest() + content])
 
 

@@ -47,6 +47,10 @@ def format_goodput(goodput: float | None) -> str:
     return "-" if goodput is None else f"{goodput:.1f} microbatches/s"
 
 
+def format_loss(loss: float | None) -> str:
+    return "- (no token counts)" if loss is None else f"{loss:.4f}"
+
+
 def format_duration(seconds: float) -> str:
     for unit, unit_seconds in (("d", 86_400), ("h", 3600), ("min", 60)):
         if seconds >= 2 * unit_seconds:

@@ -155,8 +155,8 @@ def _format_summary(summary: Summary) -> str:
     lines = [
         f"{summary.committed_step_count} steps committed, goodput {format_goodput(summary.goodput)}"
     ]
-    if summary.losses:
-        lines.append(f"training loss {summary.losses[0]:.4f} -> {summary.losses[-1]:.4f}")
+    if losses := [loss for loss in summary.losses if loss is not None]:
+        lines.append(f"training loss {losses[0]:.4f} -> {losses[-1]:.4f}")
     if summary.validation_loss is not None:
         lines[-1] += f", validation loss {summary.validation_loss:.4f}"
     attackers = [worker for worker in summary.workers if worker.first_attack_step is not None]

@@ -1,6 +1,7 @@
 """The progress of `stagewise local`: a live panel on a terminal, and plain lines elsewhere."""
 
 import time
+from collections.abc import Iterable
 from types import TracebackType
 from typing import Self
 
@@ -15,6 +16,7 @@ from stagewise.cli.formatting import (
     escape_text,
     format_eviction,
     format_goodput,
+    format_loss,
     format_stall,
 )
 from stagewise.protocol.status import RunStatus, StepSummary
@@ -36,7 +38,7 @@ class ProgressDisplay:
         self._evicted_ids = {
             worker.worker_id for worker in initial_status.workers if worker.state == "evicted"
         }
-        self._losses = [step.loss for step in initial_status.recent_steps]
+        self._losses = _list_losses(initial_status.recent_steps)
         self._stall_text = ""
         self._stall_time = 0.0
 
@@ -65,11 +67,11 @@ class ProgressDisplay:
         if status.discarded_step_count > self._discarded_count:
             self._discarded_count = status.discarded_step_count
             self._next_step = status.committed_step_count
-            self._losses = [step.loss for step in status.recent_steps]
+            self._losses = _list_losses(status.recent_steps)
             self.print_line(f"rolled back; the next step is {self._next_step}", style="yellow")
         new_steps = [step for step in status.recent_steps if step.step >= self._next_step]
         self._next_step = max(self._next_step, status.committed_step_count)
-        self._losses += [step.loss for step in new_steps]
+        self._losses += _list_losses(new_steps)
         if self._console.is_terminal:
             self._live.update(self._render_panel(status), refresh=True)
             return
@@ -116,11 +118,15 @@ class ProgressDisplay:
         return Group(grid, *(Text(line, style=style) for line in _describe_stalls(status)))
 
 
+def _list_losses(steps: Iterable[StepSummary]) -> list[float]:
+    return [step.loss for step in steps if step.loss is not None]
+
+
 def _format_step(step: StepSummary, status: RunStatus) -> str:
     worker_counts = " ".join(str(stage.live_worker_count) for stage in status.stages)
     return (
         f"step {step.step} committed ({step.step + 1}/{status.target_step_count})  "
-        f"loss {step.loss:.4f}  admitted {step.admitted_count}  "
+        f"loss {format_loss(step.loss)}  admitted {step.admitted_count}  "
         f"goodput {format_goodput(status.goodput)}  workers {worker_counts}"
     )
 

@@ -13,6 +13,7 @@ from stagewise.cli.formatting import (
     format_duration,
     format_eviction,
     format_goodput,
+    format_loss,
     format_stall,
     print_pending_changes,
 )
@@ -75,7 +76,7 @@ def _format_overview(status: RunStatus) -> str:
         "steps": f"{bound}{status.committed_step_count} of {status.target_step_count} committed, "
         f"{status.refused_attempt_count} attempts refused",
         "durability": _format_durability(status.verifier_machine_count),
-        "loss": f"{status.recent_steps[-1].loss:.4f}" if status.recent_steps else "-",
+        "loss": format_loss(status.recent_steps[-1].loss) if status.recent_steps else "-",
         "held-out loss": _format_validation(status),
         "learning rate": f"{status.learning_rate:.2e}",
         "goodput": format_goodput(status.goodput),

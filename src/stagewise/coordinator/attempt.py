@@ -18,7 +18,7 @@ from stagewise.coordinator.strikes import StrikeRecorder
 from stagewise.coordinator.throughput import estimate_attempt_seconds
 from stagewise.coordinator.validation import create_validation
 from stagewise.data.sampler import Sampler
-from stagewise.model.labels import compute_loss_divisor
+from stagewise.model.labels import compute_loss_divisor, compute_mean_loss
 from stagewise.protocol.records import (
     ROUTES_FORMAT_VERSION,
     AttemptId,
@@ -190,8 +190,8 @@ class Attempt:
         """Have every stage store its next state. Return the record that would commit it."""
         state, divisor = self._ledger.state, compute_loss_divisor(self._labels[seal.admitted])
         gradient_norm = math.sqrt(sum(report.squared_norm for report in reports)) / divisor
-        loss = reports[-1].loss_sum / divisor
-        if not math.isfinite(gradient_norm + loss):
+        loss = compute_mean_loss(reports[-1].loss_sum, self._labels[seal.admitted])
+        if not math.isfinite(gradient_norm + reports[-1].loss_sum):
             cause = f"the loss is {loss}, and the gradient norm {gradient_norm}"
             raise AttemptRefusedError(None, DIVERGENCE_PREFIX + cause)
         routes = self._encode_routes(seal)

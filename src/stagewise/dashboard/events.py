@@ -42,7 +42,7 @@ def get_scalars(commit_event: Event) -> dict[str, float]:
     """Returns the values of a `commit` event that are plotted against the step."""
     phase_seconds, validation = commit_event["phase_seconds"], commit_event["validation"]
     return {
-        "train/loss": commit_event["loss"],
+        **({} if commit_event["loss"] is None else {"train/loss": commit_event["loss"]}),
         **({"validation/loss": validation["loss"]} if validation else {}),
         "train/gradient_norm": commit_event["gradient_norm"],
         "microbatches/admitted": commit_event["admitted_count"],

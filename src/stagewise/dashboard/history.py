@@ -70,7 +70,7 @@ class LossHistory:
 
     def _write_event(self, event: Event) -> None:
         curve = self.curve
-        if event["event"] == "commit":
+        if event["event"] == "commit" and event["loss"] is not None:
             curve = curve.append_step(event["step"], event["loss"])
         elif event["event"] == "rollback":
             curve = curve.remove_steps(event["step_count"])

@@ -142,7 +142,8 @@ def _collect_last_step(status: RunStatus) -> Iterator[Metric]:
     if not status.recent_steps:
         return
     step = status.recent_steps[-1]
-    yield _create_gauge("loss", "The training loss of the last step.", step.loss)
+    if step.loss is not None:
+        yield _create_gauge("loss", "The training loss of the last step.", step.loss)
     yield _create_gauge("admitted_microbatches", "Admitted in the last step.", step.admitted_count)
     yield _create_family(
         GaugeMetricFamily,

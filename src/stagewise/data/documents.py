@@ -270,7 +270,9 @@ def _read_parquet(
 ) -> Iterator[Any]:
     pyarrow = _import_pyarrow(path)
     try:
-        with pyarrow.parquet.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False) as file:
+        with pyarrow.parquet.ParquetFile(
+            path, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
+        ) as file:
             if options.field not in file.schema_arrow.names:
                 problem = _describe_missing_field(options.field, file.schema_arrow.names)
                 raise DataError(f"{path}: {problem}")

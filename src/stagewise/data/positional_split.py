@@ -10,6 +10,7 @@ They are part of the stored format: they give the sample IDs in those ledgers th
 
 import bisect
 import functools
+import itertools
 from typing import NamedTuple
 
 import numpy as np
@@ -27,23 +28,25 @@ FRACTION_COUNT = 1 << 24
 """The resolution of the search for the smallest fraction that holds out a window."""
 
 
-class ShardSplit(NamedTuple):
-    """Arrays of tokens. No window spans two of them."""
+Run = list[range]
+"""The positions of tokens that are concatenated."""
 
-    training: list[np.ndarray]
-    held_out: list[np.ndarray]
+
+class ShardSplit(NamedTuple):
+    """No window spans two runs."""
+
+    training: list[Run]
+    held_out: list[Run]
 
 
 def split_by_position(
     shards: list[Shard], sequence_length: int, split: Split
 ) -> tuple[Windows, Windows]:
     """Returns the training windows and the held-out windows."""
-    pairs = list(zip(shards, _split_shards(shards, sequence_length, split), strict=True))
-    training = [(shard, tokens) for shard, parts in pairs for tokens in parts.training]
-    held_out = [(shard, tokens) for shard, parts in pairs for tokens in parts.held_out]
+    splits = _split_shards(shards, sequence_length, split)
     return (
-        Windows.from_arrays(training, sequence_length),
-        Windows.from_arrays(held_out, sequence_length),
+        Windows.from_runs(shards, [item.training for item in splits], sequence_length),
+        Windows.from_runs(shards, [item.held_out for item in splits], sequence_length),
     )
 
 
@@ -51,13 +54,13 @@ def _split_shards(shards: list[Shard], sequence_length: int, split: Split) -> li
     if split.rule == "text_windows":
         parts = _split_text(shards[0], split.fraction, split.length)
         if split.length <= sequence_length:
-            parts = ShardSplit(*([np.concatenate(arrays)] for arrays in parts))
+            parts = ShardSplit(*([[item for run in runs for item in run]] for runs in parts))
         return [parts]
     selected = _select_held_out_files(shards, split.fraction, split.length)
     return [
-        _split_end(shard.tokens, split.fraction, split.length)
+        _split_end(len(shard.tokens), split.fraction, split.length)
         if index in selected or split.rule == "every_tail"
-        else ShardSplit([shard.tokens], [])
+        else ShardSplit([[range(len(shard.tokens))]], [])
         for index, shard in enumerate(shards)
     ]
 
@@ -76,8 +79,8 @@ def _select_held_out_files(shards: list[Shard], fraction: float, window_length: 
 def _split_text(shard: Shard, fraction: float, window_length: int) -> ShardSplit:
     split_documents = functools.partial(_split_documents, _list_documents(shard), window_length)
 
-    def has_window(arrays: list[np.ndarray]) -> bool:
-        return any(len(tokens) >= window_length for tokens in arrays)
+    def has_window(runs: list[Run]) -> bool:
+        return any(sum(map(len, run)) >= window_length for run in runs)
 
     split = split_documents(fraction)
     if fraction and not has_window(split.held_out):
@@ -89,28 +92,35 @@ def _split_text(shard: Shard, fraction: float, window_length: int) -> ShardSplit
         )
         split = split_documents(index / FRACTION_COUNT)
     if not has_window(split.training):
-        return _split_end(shard.tokens, fraction, window_length)
+        return _split_end(len(shard.tokens), fraction, window_length)
     # A run drops its partial window at the start, so that it keeps its last end token.
-    runs = [run[(len(run) - 1) % (window_length - 1) :] for run in split.training]
+    runs = [
+        _skip_tokens(run, (sum(map(len, run)) - 1) % (window_length - 1)) for run in split.training
+    ]
     return ShardSplit(runs, split.held_out)
 
 
-def _split_end(tokens: np.ndarray, fraction: float, window_length: int) -> ShardSplit:
-    held_out_count = round(len(tokens) * fraction)
-    if fraction > 0 and len(tokens) >= 2 * window_length:
+def _skip_tokens(run: Run, count: int) -> Run:
+    offsets = itertools.accumulate(map(len, run), initial=0)
+    return [part[max(0, count - offset) :] for part, offset in zip(run, offsets, strict=False)]
+
+
+def _split_end(token_count: int, fraction: float, window_length: int) -> ShardSplit:
+    held_out_count = round(token_count * fraction)
+    if fraction > 0 and token_count >= 2 * window_length:
         held_out_count = max(held_out_count, window_length)
-    boundary = len(tokens) - held_out_count
-    return ShardSplit([tokens[:boundary]], [tokens[boundary:]])
+    boundary = token_count - held_out_count
+    return ShardSplit([[range(boundary)]], [[range(boundary, token_count)]])
 
 
 def _split_documents(
-    documents: list[np.ndarray], window_length: int, fraction: float
+    documents: list[tuple[range, float]], window_length: int, fraction: float
 ) -> ShardSplit:
     """Holds out short documents whole, and windows of long ones. The last has the end token."""
-    empty = documents[0][:0]
-    training_runs, whole_documents, ranges = [[empty]], [empty], []
-    for document in documents:
-        rounding = _hash_prefix(document) / 2**HASH_BIT_COUNT
+    training_runs: list[Run] = [[]]
+    whole_documents: Run = []
+    windows: list[Run] = []
+    for document, rounding in documents:
         if len(document) < 3 * window_length:
             (whole_documents if fraction + rounding >= 1 else training_runs[-1]).append(document)
             continue
@@ -119,18 +129,21 @@ def _split_documents(
         for index in np.flatnonzero(is_held_out).tolist():
             start = index * window_length if index < count - 1 else len(document) - window_length
             training_runs[-1].append(document[end:start])
-            training_runs.append([empty])
-            ranges.append(document[start : (end := start + window_length)])
+            training_runs.append([])
+            windows.append([document[start : (end := start + window_length)]])
         training_runs[-1].append(document[end:])
-    training = list(map(np.concatenate, training_runs))
-    return ShardSplit(training, [np.concatenate(whole_documents), *ranges])
+    return ShardSplit(training_runs, [whole_documents, *windows])
 
 
-def _list_documents(shard: Shard) -> list[np.ndarray]:
-    if shard.metadata is None:
-        return [shard.tokens]
-    ends = np.flatnonzero(shard.tokens[:-1] == shard.metadata.end_token_id) + 1
-    return np.split(shard.tokens, ends)
+def _list_documents(shard: Shard) -> list[tuple[range, float]]:
+    """Each has a hash in [0, 1)."""
+    tokens, ends = shard.tokens, []
+    if shard.metadata is not None:
+        ends = (np.flatnonzero(tokens[:-1] == shard.metadata.end_token_id) + 1).tolist()
+    return [
+        (range(start, stop), _hash_prefix(tokens[start:stop]) / 2**HASH_BIT_COUNT)
+        for start, stop in itertools.pairwise([0, *ends, len(tokens)])
+    ]
 
 
 def _hash_prefix(tokens: np.ndarray) -> int:

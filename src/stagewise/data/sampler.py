@@ -181,10 +181,10 @@ class Sampler:
         for row in np.flatnonzero(((samples < 0) | (samples >= model.vocabulary_size)).any(1)):
             for shard, part in windows[row]:
                 shard.check_range(part, model.vocabulary_size)
-        for sample, length in zip(
-            samples, map(Windows.get_counted_length, selected, indices), strict=True
-        ):
-            sample[length:] |= UNCOUNTED_FLAG
+        ranges = map(Windows.get_counted_range, selected, indices)
+        for sample, (start, stop) in zip(samples, ranges, strict=True):
+            sample[:start] |= UNCOUNTED_FLAG
+            sample[stop:] |= UNCOUNTED_FLAG
         if self._config.data.mask_documents:
             for sample, parts in zip(samples, windows, strict=True):
                 is_start = np.concatenate(

@@ -159,7 +159,8 @@ class ByteTokenizer:
             "decoder": byte_level,
             "model": {"type": "BPE", "vocab": _create_byte_vocabulary(), "merges": []},
         }
-        settings = {"tokenizer_class": "PreTrainedTokenizerFast"}
+        settings: dict[str, Any] = {"tokenizer_class": "PreTrainedTokenizerFast"}
+        settings |= dict.fromkeys(("eos_token", "pad_token", "unk_token"))  # Overrides defaults.
         return {
             TOKENIZER_FILE_NAME: json.dumps(definition).encode(),
             "tokenizer_config.json": json.dumps(settings).encode(),
@@ -243,6 +244,11 @@ class HuggingFaceTokenizer:
         settings = {key: value for key, value in settings.items() if key not in OVERRIDING_KEYS}
         settings["tokenizer_class"] = "PreTrainedTokenizerFast"
         special_tokens = dict(self.load_with_transformers().special_tokens_map)
+        # The class of a `model_type` has default tokens, which it would add to the vocabulary.
+        for key, token in list(special_tokens.items()):
+            if isinstance(token, str) and self._tokenizer.token_to_id(token) is None:
+                settings[key] = None
+                del special_tokens[key]
         # A special token would shadow the character that spells byte 0 in the byte vocabulary.
         if self.fingerprint != BYTES_NAME:
             special_tokens.setdefault("eos_token", self._tokenizer.id_to_token(self.end_token_id))

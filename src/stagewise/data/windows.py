@@ -4,7 +4,6 @@ import copy
 import functools
 from array import array
 from collections.abc import Sequence
-from dataclasses import replace
 from typing import Self
 
 import numpy as np
@@ -37,33 +36,43 @@ class Windows:
         counts = np.maximum(run_lengths - 1, 0) // sequence_length
         self._first_windows = np.append(0, np.cumsum(counts))
         self._packed: np.ndarray | None = None
-        """The offset and the counted length of each window."""
+        """The offset and the counted range of each window."""
         if any(shard.packs_documents for shard in shards):
             self._packed = self._pack_documents(stops, self._run_offsets + run_lengths)
 
     @classmethod
-    def from_arrays(cls, arrays: Sequence[tuple[Shard, np.ndarray]], sequence_length: int) -> Self:
-        """Each array has tokens of its shard, and is one run."""
-        shards = [replace(shard, tokens=tokens, index=None) for shard, tokens in arrays]
-        stops = np.array([len(shard.tokens) for shard in shards], np.int64)
-        starts, begins_run = np.zeros_like(stops), np.ones(len(stops), bool)
-        return cls(shards, np.arange(len(stops)), starts, stops, begins_run, sequence_length)
+    def from_runs(
+        cls, shards: Sequence[Shard], runs: Sequence[list[list[range]]], sequence_length: int
+    ) -> Self:
+        """`runs` has, for each shard, the ranges of each run."""
+        rows = [
+            (shard_index, part.start, part.stop, index == 0)
+            for shard_index, shard_runs in enumerate(runs)
+            for run in shard_runs
+            for index, part in enumerate(filter(None, run))
+        ]
+        shard_indices, starts, stops, begins_run = np.array(rows, np.int64).reshape(-1, 4).T
+        return cls(shards, shard_indices, starts, stops, begins_run == 1, sequence_length)
 
     def __len__(self) -> int:
         return int(self._first_windows[-1]) if self._packed is None else len(self._packed)
 
     def select_windows(self, window_indices: Sequence[int]) -> Self:
         selected = copy.copy(self)
-        selected._packed = np.array(list(map(self._get_extent, window_indices)), np.int64)
+        selected._packed = np.array(
+            [(self._get_offset(index), *self.get_counted_range(index)) for index in window_indices]
+        )
         return selected
 
-    def get_counted_length(self, window_index: int) -> int:
-        """Returns the number of leading tokens that may count in the loss."""
-        return self._stride + 1 if self._packed is None else self._packed.item(window_index, 1)
+    def get_counted_range(self, window_index: int) -> tuple[int, int]:
+        """Returns the positions in the window of the tokens that may count in the loss."""
+        if self._packed is None:
+            return 0, self._stride + 1
+        return self._packed.item(window_index, 1), self._packed.item(window_index, 2)
 
     def locate_window(self, window_index: int) -> list[tuple[Shard, slice]]:
         """Returns the parts whose concatenation is the window's `sequence_length + 1` tokens."""
-        offset = self._get_extent(window_index)[0]
+        offset = self._get_offset(window_index)
         end, parts = offset + self._stride + 1, []
         while offset < end:
             index = self._range_offsets.searchsorted(offset, "right") - 1
@@ -73,12 +82,12 @@ class Windows:
             offset += length
         return parts
 
-    def _get_extent(self, window_index: int) -> tuple[int, int]:
+    def _get_offset(self, window_index: int) -> int:
         if self._packed is not None:
-            return self._packed.item(window_index, 0), self._packed.item(window_index, 1)
+            return self._packed.item(window_index, 0)
         run_index = self._first_windows.searchsorted(window_index, "right") - 1
         index_in_run = window_index - self._first_windows.item(run_index)
-        return self._run_offsets.item(run_index) + index_in_run * self._stride, self._stride + 1
+        return self._run_offsets.item(run_index) + index_in_run * self._stride
 
     def _pack_documents(self, stops: np.ndarray, run_ends: np.ndarray) -> np.ndarray:
         @functools.cache
@@ -91,10 +100,14 @@ class Windows:
             offsets = find_boundaries(self._shard_indices.item(index))
             inner = offsets[slice(*offsets.searchsorted([start, stop]))]
             parts.append(inner - start + self._range_offsets[index])
-        boundaries, extents = np.unique(np.concatenate(parts)), array("q")
-        for offset, run_end in zip(self._run_offsets.tolist(), run_ends.tolist(), strict=True):
-            while (end := offset + self._stride + 1) <= run_end:
+        boundaries, length = np.unique(np.concatenate(parts)), self._stride + 1
+        extents = array("q")
+        for run_start, run_end in zip(self._run_offsets.tolist(), run_ends.tolist(), strict=True):
+            offset = run_start
+            while (end := offset + length) <= run_end:
                 boundary = boundaries.item(boundaries.searchsorted(end, "right") - 1)
-                extents.extend((offset, (boundary if boundary > offset else end) - offset))
+                extents.extend((offset, 0, boundary - offset if boundary > offset else length))
                 offset = boundary if boundary > offset else end - 1
-        return np.array(extents, np.int64).reshape(-1, 2)
+            if run_start < offset < run_end - 1:  # Earlier tokens fill the last window.
+                extents.extend((run_end - length, offset + 1 - (run_end - length), length))
+        return np.array(extents, np.int64).reshape(-1, 3)

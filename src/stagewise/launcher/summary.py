@@ -42,7 +42,8 @@ class Summary(msgspec.Struct, frozen=True):
     """Committed microbatches per second, from the first commit to the last."""
     step_seconds: list[float]
     """By step, the time since the previous commit. For step 0, the duration of its attempt."""
-    losses: list[float]
+    losses: list[float | None]
+    """None for a step without a counted token."""
     validation_loss: float | None
     stage_hashes: list[str]
     dropped_microbatch_count: int

@@ -90,8 +90,11 @@ def _create_config(
     if is_yarn or model.rotary_scaling_factor != 1:
         shape["rope_scaling"] = {key: value for key, value in scaling.items() if value is not None}
     shape["head_dim"] = get_head_size(model)  # Qwen3's default is 128 at any hidden size.
+    # Mistral has Llama's layers, and unlike it allows any number of heads.
+    if model.architecture == "llama" and model.hidden_size % model.head_count:
+        shape |= {"model_type": "mistral", "sliding_window": None}
     return {
-        "architectures": [f"{model.architecture.capitalize()}ForCausalLM"],
+        "architectures": [f"{shape['model_type'].capitalize()}ForCausalLM"],
         "hidden_act": "silu",
         "tie_word_embeddings": False,
         "torch_dtype": str(dtype).removeprefix("torch."),

@@ -357,7 +357,8 @@ class Commit(Record, frozen=True):
     requeued: dict[int, int]
     """The number of retries used so far, by sample ID."""
     dropped: tuple[int, ...]
-    loss: float
+    loss: float | None
+    """None if no token of the admitted microbatches counts."""
     gradient_norm: float
     unix_time: float
     phase_seconds: dict[str, float]

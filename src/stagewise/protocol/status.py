@@ -111,7 +111,8 @@ class StepSummary(msgspec.Struct, frozen=True):
     """One committed step."""
 
     step: int
-    loss: float
+    loss: float | None
+    """None if no token of the step counts."""
     admitted_count: int
     unix_time: float
     phase_seconds: dict[str, float]

@@ -14,9 +14,9 @@ from blake3 import blake3
 from stagewise.protocol.records import AnyRecord, Record
 from stagewise.storage.errors import FormatVersionError, LogDamagedError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MIN_FORMAT_VERSION = 1
-"""Version 2 only adds records and optional fields, so one decoder reads both."""
+"""Later versions only add records, optional fields and null values, so one decoder reads all."""
 HASH_BYTES = 32
 
 Value = TypeVar("Value")

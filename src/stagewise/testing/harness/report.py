@@ -1,6 +1,7 @@
 """The measurements of a run, from its ledger records and from the attackers' own accounts."""
 
 import collections
+import math
 
 import msgspec
 
@@ -79,7 +80,7 @@ class RunTotals:
     def add_record(self, record: Record) -> None:
         if isinstance(record, Commit):
             self._count_samples(record)
-            self.losses.append(record.loss)
+            self.losses.append(math.nan if record.loss is None else record.loss)
             self.consecutive_refusal_count = 0
         elif isinstance(record, Refusal):
             self.refusal_causes[f"stage {record.stage_index}: {record.cause}"] += 1

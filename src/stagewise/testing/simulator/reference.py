@@ -128,7 +128,7 @@ class ReferenceChecker:
             raise ViolationError("P1", f"in {commit.attempt}, {detail}")
         for replica, gradient in zip(replicas, gradients, strict=True):
             replica.grad = gradient.double() / len(samples)
-        if not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):
+        if commit.loss is None or not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):
             raise ViolationError(
                 "P1", f"{commit.attempt} has loss {commit.loss}, not {loss.item()}"
             )
