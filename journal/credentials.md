@@ -25,7 +25,7 @@ A worker replaces its certificate with the one in each `Admission`. Until then, 
 - The detectors' projections derive from the first secret, and the stored baselines are meaningless without them. Verifiers get the derived values, and a
   backup has them, so that a trial copy has the same statistics. A new phase renews them.
 - A local run derives its workers' keys from the secret. A copy with a new secret would have brought its evicted attackers back under new identities, so its backup has the keys.
-- The receipt key rotates, because a forged receipt stops the run. So after a rotation the workers' receipts are void, and the operator's `status` vouches for the disks.
+- The receipt key rotates, because a forged receipt stops the run. After a rotation, the workers' receipts can [still vouch for the disks](rotation-waited-for-the-operator.md).
 
 ## Wrong guesses
 

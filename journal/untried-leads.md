@@ -43,7 +43,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - With 2 or 4 verifiers, a command can report an entry that a dead coordinator never wrote. A command on that coordinator's directory could later answer one record short.
 - With etcd's replies delayed by 2.6 s, `status` once said `stalled` in most samples while steps committed, and kept the earlier step time for a minute.
 - An added verifier may not make waiting settings fit, because the placement uses the settings in force.
-- `revoke`, and Ctrl-C during the second step of `evict`, give no advice to repeat the command.
 - Once, on loaded cores, commits resumed 23 s after a rollback that had waited for a failover.
 - A verifier in a container that keeps restarting starts a new epoch each time, which could end every long step.
 - One verifier with a disk from before a restore may block the next election, although a majority is up.

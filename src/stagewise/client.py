@@ -6,6 +6,7 @@ run = stagewise.Run("my-run")
 
 import asyncio
 import functools
+import operator
 import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,7 @@ from typing import Literal, ParamSpec, TypeVar
 
 from stagewise.data.errors import DataError
 from stagewise.deployment.access import invitations
-from stagewise.deployment.access.exclusions import store_eviction
+from stagewise.deployment.access.exclusions import advise_repetition, store_eviction
 from stagewise.deployment.access.expiry import Expiry
 from stagewise.deployment.control import call_leader, get_run_status
 from stagewise.deployment.errors import DeploymentError
@@ -56,6 +57,14 @@ def _has_running_loop() -> bool:
         return False
 
 
+def _convert_integer(name: str, value: int) -> int:
+    """Accept NumPy's integers too."""
+    try:
+        return operator.index(value)
+    except TypeError:
+        raise RunError(f"{name} is {value!r}, and must be an integer") from None
+
+
 class Run:
     """The operator's commands on a run directory. Methods block, and threads may share a `Run`."""
 
@@ -81,6 +90,10 @@ class Run:
         is_trusted: bool = False,
     ) -> list[invitations.IssuedInvitation]:
         """Like `stagewise invite`. `expires` may also be a `datetime` or a `timedelta`."""
+        if not isinstance(label, str):
+            raise RunError(f"label is {label!r}, and must be a string")
+        count = _convert_integer("count", count)
+        stage_index = None if stage_index is None else _convert_integer("stage_index", stage_index)
         return invitations.issue_invitations(
             self._directory, count, stage_index, label, is_trusted, expires
         )
@@ -118,8 +131,9 @@ class Run:
         """Evict a worker permanently. The volunteer sees `reason`."""
         if not isinstance(worker_id, int) or not 0 <= worker_id < 2**63:
             raise RunError(f"worker_id is {worker_id!r}, and must be the integer ID of a worker")
-        call_leader(self._directory, EvictWorker(worker_id, str(reason)), Done)
-        store_eviction(self._directory, worker_id)
+        with advise_repetition(self._directory):
+            call_leader(self._directory, EvictWorker(worker_id, str(reason)), Done)
+            store_eviction(self._directory, worker_id)
 
     @_wrap_request
     def export_model(

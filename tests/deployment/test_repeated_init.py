@@ -1,8 +1,11 @@
 """A repeated `init` undoes no edit of the run file."""
 
+import sys
+
 import pytest
 import tomlkit
 
+from stagewise.deployment.access import provisioning
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.settings import flatten_config
 from tests.cluster import invoke_command
@@ -77,3 +80,15 @@ def test_repeated_addition_keeps_the_edited_address_of_its_verifier(tmp_path):
     directory.run_file.write_text(directory.run_file.read_text().replace('"c:1"', '"d:1"'))
     invoke_command(*command)
     assert directory.read_config().cluster.verifiers == ("a:1", "b:1", "d:1")
+
+
+def test_addition_and_removal_of_a_verifier_are_repeatable(tmp_path, monkeypatch):
+    invoke_command("init", tmp_path, "--preset=tiny", "--verifier=a:1,b:1")
+    (directory := RunDirectory(tmp_path)).mark_started()
+    for option in ("--add-verifier=c", "--remove-verifier=a"):
+        with monkeypatch.context() as patch:
+            patch.setattr(provisioning, "write_bundle_credentials", lambda *_: sys.exit(9))
+            invoke_command("init", tmp_path, option, expected_status=9)
+        invoke_command("init", tmp_path, option)
+    expected = "removed", "b:1", "c:7410"
+    assert directory.get_bundle("verifier-2").read_config().cluster.verifiers == expected

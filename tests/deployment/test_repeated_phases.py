@@ -8,6 +8,7 @@ import pytest
 
 from stagewise.deployment.access import provisioning
 from stagewise.deployment.phases import derived_run, succession
+from stagewise.deployment.phases.predecessor import Predecessor
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.inheritance import MAX_INHERITANCE_BYTES
 from tests.cluster import invoke_command, run_command
@@ -44,7 +45,6 @@ def test_next_phase_has_the_last_step_and_the_current_credentials(machines, monk
     first, second = machines.operator, machines.root / "second-run"
     command = *create_command(machines, second.name), "--set=model.vocabulary_size=288"
     interrupt_command(monkeypatch, provisioning, "save_credentials", command)
-    assert (second / "run.toml").exists()
     interrupt_command(monkeypatch, succession, "request_change", command)
     other_step = invoke_command(*command, "--from-step=1", expected_status=1)
     assert "already holds a run" in other_step
@@ -109,6 +109,37 @@ def test_ended_run_has_one_successor_and_issues_nothing(machines, monkeypatch):
     machines.kill_nodes()
     for command in ("invite", "rotate-credentials"):
         assert "has ended" in invoke_command(command, first, expected_status=1)
+
+
+def test_verifiers_keep_their_names_and_no_phase_has_outdated_settings(machines, monkeypatch):
+    first, second = machines.verifier_addresses
+    interrupt_command(monkeypatch, succession, "request_change", create_command(machines, "old"))
+    invoke_command("configure", machines.operator, "--set=optimizer.learning_rate=0.001")
+    output = invoke_command(*create_command(machines, "old"), expected_status=1)
+    assert "have changed since" in output and machines.get_status()["state"] != "finished"
+
+    command = *create_command(machines, "new"), f"--verifier={second},other:1,{first}"
+    for _ in range(2):
+        invoke_command(*command)
+        verifiers = RunDirectory(machines.root / "new").read_config().cluster.verifiers
+        assert verifiers == (first, second, "other:1")
+
+
+@pytest.mark.parametrize(
+    ("requested", "expected"),
+    [
+        ("b c", "removed b c"),
+        ("c d", "d removed c"),
+        ("c b a d", "a b c d"),
+        ("d e", "d e"),
+        ("a removed d", "a removed d"),
+    ],
+)
+def test_verifier_keeps_its_index_with_its_address(requested, expected):
+    predecessor = Predecessor("", 1, source_verifiers=("a", "b", "c", "removed"))
+    for verifiers in (requested, expected):
+        result = succession.keep_verifier_names(predecessor, tuple(verifiers.split()))
+        assert result == tuple(expected.split())
 
 
 def test_worker_that_joined_after_the_backup_enrols_in_the_next_phase(machines):

@@ -4,12 +4,15 @@ import asyncio
 import random
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from stagewise.protocol.records import Epoch, Pause, Restore
+from stagewise.protocol.storage import GetMirrorStatus
 from stagewise.storage.chain import Chain
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.receipts import (
+    TAG_BYTES,
     create_receipt,
     get_position,
     is_position_required,
@@ -103,6 +106,22 @@ async def test_old_and_empty_disk_are_noticed_without_a_worker():
     cluster.needs_receipts = True
     cluster.start()
     await cluster.assert_stalled()
+
+
+@use_virtual_time
+async def test_unverified_receipt_counts_only_if_the_log_has_its_position():
+    cluster, later_position, _ = await lose_both_holders()
+    cluster.needs_receipts = True
+    cluster.start()
+    await cluster.assert_stalled()
+    mirror = cluster.nodes["verifier-1"]
+    position = get_position(mirror.state)
+    forgeries = replace(position, head_hash="other"), replace(position, length=-1), 17, "text"
+    for content in (later_position, *forgeries, position):
+        await mirror.add_unverified_receipt(bytes(TAG_BYTES) + msgpack.encode(content), "worker")
+        status = await mirror.handle_request(GetMirrorStatus())
+        assert ("worker" in dict(status.worker_positions)) == (content == position)
+        assert later_position not in status.receipts
 
 
 @pytest.mark.parametrize("append_count", [0, 20])

@@ -9,7 +9,7 @@ from stagewise.cli.formatting import print_pending_changes
 from stagewise.cli.options import override_option, pass_run_directory
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
-from stagewise.deployment.access.provisioning import update_run_files
+from stagewise.deployment.access.provisioning import update_run_files, write_shared_settings
 from stagewise.deployment.configuration.constraints import check_continuation
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.deployment.configuration.run_update import (
@@ -23,6 +23,7 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.stored_status import read_longest_ledger
 from stagewise.deployment.members import store_members
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
+from stagewise.files import lock_directory
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.base import Done
 from stagewise.protocol.settings import (
@@ -91,9 +92,23 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
         if recorded:
             changes += _describe_rate_change(apply_stored_settings(config, recorded), config, step)
         click.echo("\n".join([*changes, f"Revision {revision} applies from step {step}."]))
-    update_run_files(run_directory, config)
+    _store_config(run_directory, stored, config)
     _add_verifiers(run_directory, config)
     _remove_verifiers(run_directory, config)
+
+
+def _store_config(run_directory: RunDirectory, stored: RunConfig, config: RunConfig) -> None:
+    """Keep what `init` or an editor has changed in `stored` while the leader waited."""
+    with lock_directory(run_directory.path):
+        if run_directory.read_config() in (stored, config):
+            return update_run_files(run_directory, config)
+        previous, values = flatten_config(stored), flatten_config(config)
+        changed = {key: value for key, value in values.items() if value != previous[key]}
+        write_shared_settings(run_directory, changed | {HISTORY_KEY: ()})
+    raise DeploymentError(
+        f"{run_directory.run_file} has changed while this command waited. To apply that change "
+        "and any of the verifiers, repeat `stagewise configure`."
+    )
 
 
 def _describe_rate_change(old: RunConfig, new: RunConfig, step: int) -> list[str]:

@@ -3,7 +3,7 @@
 import click
 
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.access.exclusions import store_eviction
+from stagewise.deployment.access.exclusions import advise_repetition, store_eviction
 from stagewise.deployment.control import call_leader
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
@@ -24,8 +24,9 @@ def command(run_directory: RunDirectory, worker_id: int, reason: str) -> None:
 
     `stagewise status --workers` lists the worker IDs.
     """
-    call_leader(run_directory, EvictWorker(worker_id, reason), Done)
-    click.echo(f"Worker {worker_id} is evicted.")
-    state = store_eviction(run_directory, worker_id)
+    with advise_repetition(run_directory):
+        call_leader(run_directory, EvictWorker(worker_id, reason), Done)
+        click.echo(f"Worker {worker_id} is evicted.")
+        state = store_eviction(run_directory, worker_id)
     worker, name = state.workers[worker_id], state.get_worker_name(worker_id)
     click.echo(f"Its name is {name!r}, and its invitation {worker.invitation_id}.")

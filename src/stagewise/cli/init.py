@@ -5,9 +5,9 @@ from pathlib import Path
 import click
 
 from stagewise.cli.init_addresses import (
-    FIRST_PORTS,
     LOOPBACK_HOSTS,
-    complete_addresses,
+    add_verifiers,
+    describe_verifiers,
     find_verifier,
     format_addresses,
     split_lists,
@@ -51,6 +51,7 @@ from stagewise.deployment.exports.checkpoint_metadata import (
     store_checkpoint_metadata,
 )
 from stagewise.deployment.ledger.quorum_read import open_ledger
+from stagewise.deployment.members import read_members
 from stagewise.deployment.phases.derivation import (
     create_derivation,
     finish_derivation,
@@ -71,6 +72,7 @@ from stagewise.deployment.phases.succession import (
     check_stage_count,
     complete_succession,
     end_predecessor,
+    keep_verifier_names,
 )
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.detection.auditor_count import describe_collusion_risk
@@ -254,23 +256,23 @@ def command(
         raise click.UsageError("--from-run sets model.checkpoint.")
     if base and from_run and "data.reader_version" not in list_explicit_keys(run_file, overrides):
         config = select_reader(base, config)
+    predecessor = None if is_started else read_predecessor(run_directory)
+    verifiers = config.cluster.verifiers
     if added_verifiers:
-        names = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
-        added = complete_addresses(names, FIRST_PORTS["verifiers"])
-        if hosts["verifiers"]:  # The command is repeatable, and the file may have other addresses.
-            given = complete_addresses(hosts["verifiers"], FIRST_PORTS["verifiers"])
-            added = resolved.repeat_addition(len(given), added[len(given) :])
-        resolved.record_added_verifiers(added[len(config.cluster.verifiers) :])
-        override = format_addresses("verifiers", added)
-        config = load_config(overrides=[override], base=config, is_started=is_started)
+        verifiers = add_verifiers(resolved, hosts["verifiers"], added_verifiers)
     if removed_verifiers:
-        removed_names = [find_verifier(config, item) for item in split_lists(removed_verifiers)]
-        override = format_addresses(
-            "verifiers", remove_verifiers(config.cluster.verifiers, removed_names)
-        )
+        members = read_members(run_directory) if run_directory.run_file.exists() else ()
+        names = [find_verifier(verifiers, members, item) for item in split_lists(removed_verifiers)]
+        verifiers = remove_verifiers(verifiers, names)
+    if predecessor and (ordered := keep_verifier_names(predecessor, verifiers)) != verifiers:
+        verifiers = ordered
+        click.echo(f"A verifier keeps its name with its address: {describe_verifiers(verifiers)}.")
+    if verifiers != config.cluster.verifiers:
+        override = format_addresses("verifiers", verifiers)
         config = load_config(overrides=[override], base=config, is_started=is_started)
     config = prepare_update(run_directory, config)
-    predecessor = None if has_started(run_directory) else read_predecessor(run_directory)
+    if has_started(run_directory):  # `prepare_update` may have seen the start by another copy.
+        predecessor = None
     if predecessor:
         check_stage_count(predecessor, config)
     metadata_location = find_checkpoint_metadata(run_directory, config)

@@ -41,6 +41,8 @@ def command(run_directory: RunDirectory, step_count: int | None, is_confirmed: b
     if step_count is None:
         click.echo(listing)
         return
+    if step_count == status.committed_step_count:
+        raise DeploymentError(f"the run already has {step_count} committed steps. {listing}")
     if step_count not in earlier:
         raise DeploymentError(f"the run cannot return to --step {step_count}. {listing}")
     if not is_confirmed:

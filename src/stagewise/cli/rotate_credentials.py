@@ -5,6 +5,7 @@ import click
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.access.rotation import rotate_credentials
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import lock_directory
 
 NEXT_STEPS = """\
 Wrote new credentials to {path} and its bundles. Unused invitations are no longer valid.
@@ -19,7 +20,8 @@ Next:
 @pass_run_directory
 def command(run_directory: RunDirectory) -> None:
     """Replace the run's secret and the key of every trusted node. Enrolled workers continue."""
-    rotate_credentials(run_directory)
+    with lock_directory(run_directory.path):  # `init` would write bundles with the old keys.
+        rotate_credentials(run_directory)
     if run_directory.bundles_directory.exists():
         click.echo(NEXT_STEPS.format(path=run_directory.path))
     else:

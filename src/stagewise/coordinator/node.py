@@ -116,6 +116,7 @@ class Coordinator:
         )
         self._leader: Leader | None = None
         self._command_order = CommandOrder()
+        self._invitation_lock = asyncio.Lock()
         self._open_requests: dict[asyncio.Future[Message], tuple[Connection, Message]] = {}
         """The operator's requests, by their unfinished handlers."""
 
@@ -405,7 +406,9 @@ class Coordinator:
     async def _record_invitations(self, batch: InvitationBatch) -> Done:
         """Check afterwards, because a `Succession` may be ahead of `batch` in the queue."""
         with _convert_ledger_errors():
-            await self._ledger.append(batch)
+            async with self._invitation_lock:  # Concurrent commands send each other's batches.
+                if not self._ledger.state.invitation_batches.keys() & batch.invitation_ids[:1]:
+                    await self._ledger.append(batch)
             if succession := self._ledger.state.succession:
                 raise RunEndedError(succession.run_id)
         return Done()

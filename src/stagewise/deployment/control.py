@@ -56,6 +56,10 @@ UNKNOWN_OUTCOME = (
 )
 
 
+class RefusalError(DeploymentError):
+    """A coordinator has refused the request."""
+
+
 class NoLeaderError(DeploymentError):
     """No coordinator accepted a request."""
 
@@ -276,7 +280,7 @@ async def _call_coordinators(
                     await asyncio.wait(
                         others, timeout=min(STATUS_TIMEOUT_SECONDS, timeout_seconds / 2)
                     )
-                raise DeploymentError(f"{name}: {error.detail}") from error
+                raise RefusalError(f"{name}: {error.detail}") from error
             causes[name] = error.detail
         return None
 

@@ -4,13 +4,15 @@ A restored run does not know a worker that joined after its backup, so bans name
 and keys.
 """
 
+import contextlib
 import secrets
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from stagewise.deployment.control import call_leader, request_leader_state
+from stagewise.deployment.control import RefusalError, call_leader, request_leader_state
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
@@ -118,15 +120,25 @@ def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
         )
 
 
+@contextlib.contextmanager
+def advise_repetition(run_directory: RunDirectory) -> Iterator[None]:
+    """Enclose the request of a ban and `store_exclusions`, since a failure can separate them."""
+    try:
+        yield
+    except RefusalError:
+        raise
+    except (DeploymentError, OSError, KeyboardInterrupt) as error:
+        raise DeploymentError(
+            f"{str(error) or 'interrupted.'}\nRepeat the command in any case, to store the ban in "
+            f"{run_directory.path}, which `restore` reads."
+        ) from error
+
+
 def store_eviction(run_directory: RunDirectory, worker_id: int) -> LedgerState:
     """Store the ban of a worker that was just evicted, and return the state that has it."""
-    advice = f"Repeat the command to store the ban in {run_directory.path}, which `restore` reads."
-    try:
-        state = request_leader_state(run_directory)
-    except DeploymentError as error:
-        raise DeploymentError(f"{error}\n{advice}") from error
+    state = request_leader_state(run_directory)
     if worker_id not in state.evictions:
-        raise DeploymentError(f"a replaced leader answered. {advice}")
+        raise DeploymentError("a replaced leader answered.")
     store_exclusions(run_directory, state)
     return state
 

@@ -17,6 +17,7 @@ import msgspec
 from stagewise.deployment.access.current_run import check_current_run
 from stagewise.deployment.access.exclusions import (
     MAX_RECORD_ID_COUNT,
+    advise_repetition,
     split_invitation_ids,
     store_exclusions,
 )
@@ -214,10 +215,11 @@ def revoke_invitations(
         for key in invitation_ids
         if (item := state.trusted_invitations.get(key)) is not None
     }
-    for group in split_invitation_ids(invitation_ids):
-        call_leader(run_directory, RevokeInvitations(group), Done)
-    state = read_current_state(run_directory)
-    store_exclusions(run_directory, state)
+    with advise_repetition(run_directory):
+        for group in split_invitation_ids(invitation_ids):
+            call_leader(run_directory, RevokeInvitations(group), Done)
+        state = read_current_state(run_directory)
+        store_exclusions(run_directory, state)
     record_invitations(run_directory, state)
     worker_ids = state.get_invitation_workers()
     return RevocationResult(

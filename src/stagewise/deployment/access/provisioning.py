@@ -9,7 +9,7 @@ from stagewise.deployment.members import preserve_members
 from stagewise.deployment.phases.predecessor import read_predecessor
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.files import replace_file, stage_directory
-from stagewise.protocol.settings import SettingValues, apply_stored_settings
+from stagewise.protocol.settings import SettingValues, apply_stored_settings, flatten_config
 from stagewise.transport.authority import Authority, save_credentials
 from stagewise.transport.peers import get_node_addresses
 
@@ -64,7 +64,8 @@ def write_shared_settings(run_directory: RunDirectory, values: SettingValues) ->
     """Set `values` in the run file and in each bundle's, and leave their other keys."""
     for path in (run_directory.run_file, *run_directory.bundles_directory.glob("*/run.toml")):
         directory = RunDirectory(path.parent)
-        _write_run_file(directory, apply_stored_settings(directory.read_config(), values))
+        config = directory.read_config()
+        _write_run_file(directory, apply_stored_settings(config, flatten_config(config) | values))
 
 
 def _provision_operator(run_directory: RunDirectory, config: RunConfig) -> Authority:

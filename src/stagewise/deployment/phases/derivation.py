@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.phases.lineage import INITIAL_WEIGHTS_NAME
@@ -26,6 +27,8 @@ class Derivation(msgspec.Struct, frozen=True):
     workers_directory: str | None
     needs_final_weights: bool
     """Whether the weights are the last ones of the run that supplies the workers."""
+    has_own_run_file: bool = False
+    """Whether the operator has written the run file before the command."""
     format_version: Literal[1] = 1
 
 
@@ -68,24 +71,28 @@ def track_derivation(run_directory: RunDirectory, requested: Derivation | None) 
     """
     stored = read_derivation(run_directory)
     has_credentials = bool(run_directory.list_credential_names())
-    if has_credentials and requested not in (None, stored):
+    is_repetition = stored and replace(stored, has_own_run_file=False) == requested
+    if has_credentials and requested and not is_repetition:
         raise DeploymentError(f"{run_directory.path} already holds a run. Use a new directory.")
     if stored and not (has_credentials or requested):
         raise DeploymentError(
             f"`stagewise init {run_directory.path} --from-run {stored.weights_directory}` was "
             "interrupted. Repeat it with its other options, or use a new directory."
         )
-    if needs_export := requested is not None and not has_credentials:
-        if stored:
-            _discard_derivation(run_directory)
-        if (checkpoint := get_weights_path(run_directory)).exists():
-            raise DeploymentError(f"{checkpoint} exists. Move it away, or use a new directory.")
-        write_json(run_directory.path / FILE_NAME, requested)
+    if requested is None or has_credentials:
+        yield False
+        return
+    if stored:
+        _discard_derivation(run_directory, stored)
+    if (checkpoint := get_weights_path(run_directory)).exists():
+        raise DeploymentError(f"{checkpoint} exists. Move it away, or use a new directory.")
+    requested = replace(requested, has_own_run_file=run_directory.run_file.exists())
+    write_json(run_directory.path / FILE_NAME, requested)
     try:
-        yield needs_export
+        yield True
     finally:
-        if needs_export and not run_directory.list_credential_names():
-            _discard_derivation(run_directory)
+        if not run_directory.list_credential_names():
+            _discard_derivation(run_directory, requested)
 
 
 def finish_derivation(run_directory: RunDirectory) -> None:
@@ -94,7 +101,9 @@ def finish_derivation(run_directory: RunDirectory) -> None:
         (run_directory.path / FILE_NAME).unlink()
 
 
-def _discard_derivation(run_directory: RunDirectory) -> None:
+def _discard_derivation(run_directory: RunDirectory, derivation: Derivation) -> None:
+    if not derivation.has_own_run_file:
+        run_directory.run_file.unlink(missing_ok=True)
     shutil.rmtree(get_weights_path(run_directory), ignore_errors=True)
     delete_predecessor(run_directory)
     (run_directory.path / FILE_NAME).unlink()

@@ -20,6 +20,9 @@ class Predecessor(msgspec.Struct, frozen=True):
     inheritance: bytes = b""
     verifiers: tuple[str, ...] = ()
     """Those of its `Succession` record. Both fields are empty until it has ended."""
+    source_verifiers: tuple[str, ...] = ()
+    source_settings_hash: str = ""
+    """Both are those of the predecessor before the export."""
     format_version: Literal[1] = 1
 
 

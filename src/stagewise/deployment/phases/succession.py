@@ -12,7 +12,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from stagewise.config import RunConfig
+from stagewise.config import REMOVED_ADDRESS, RunConfig
 from stagewise.deployment.access.exclusions import repeat_exclusions
 from stagewise.deployment.access.invitations import copy_invitation_batches, list_rotated_ids
 from stagewise.deployment.access.provisioning import provision_bundles
@@ -42,6 +42,7 @@ from stagewise.protocol.status import Applied, EndRun, GetStatus, RunStatus
 from stagewise.storage.files import read_blob
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.authority import save_credentials
+from stagewise.transport.peers import select_members
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +53,13 @@ def begin_succession(source: RunDirectory, run_directory: RunDirectory, abandone
     state = _request_state(source)
     _check_successor(source, state, "", abandoned_id)
     _check_inheritance_size(source)
-    store_predecessor(run_directory, Predecessor(str(source.path.resolve()), len(state.stages)))
+    predecessor = Predecessor(
+        str(source.path.resolve()),
+        len(state.stages),
+        source_verifiers=_get_verifiers(source, state),
+        source_settings_hash=state.settings_hash,
+    )
+    store_predecessor(run_directory, predecessor)
     # Each step that commits after the export costs a second one.
     deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
     while state.is_paused and time.monotonic() < deadline:
@@ -67,6 +74,24 @@ def check_stage_count(predecessor: Predecessor, config: RunConfig) -> None:
             f"model.stage_count = {config.model.stage_count}, but the workers are enrolled at "
             f"{predecessor.stage_count} stages. Keep that number, or omit --keep-workers."
         )
+
+
+def keep_verifier_names(predecessor: Predecessor, verifiers: tuple[str, ...]) -> tuple[str, ...]:
+    """Return `verifiers` with each address of the predecessor at its previous index.
+
+    Offline workers and unused invitations accept only the previous name at an address.
+    """
+    indices = {
+        address: index
+        for index, address in enumerate(predecessor.source_verifiers)
+        if address in verifiers and address != REMOVED_ADDRESS
+    }
+    if all(verifiers.index(address) == index for address, index in indices.items()):
+        return verifiers
+    kept = {index: address for address, index in indices.items()}
+    others = (item for item in verifiers if item not in (*indices, REMOVED_ADDRESS))
+    first = [kept.get(index) or next(others, REMOVED_ADDRESS) for index in range(max(kept) + 1)]
+    return (*first, *others)
 
 
 def end_predecessor(
@@ -86,6 +111,13 @@ def end_predecessor(
     if state.run_id != authority.predecessor_id:
         raise DeploymentError(f"{source.path} no longer holds run {authority.predecessor_id}.")
     abandoned = _check_successor(source, state, authority.run_id, abandoned_id)
+    exported = predecessor.source_verifiers, predecessor.source_settings_hash
+    is_changed = any(exported) and exported != (_get_verifiers(source, state), state.settings_hash)
+    if is_changed and state.succession is None:
+        raise DeploymentError(
+            f"the settings or the verifiers of {source.path} have changed since the export, and "
+            f"{run_directory.path} has the earlier ones. The run continues. Use a new directory."
+        )
     if not (predecessor.inheritance or authority.descends_from(source.load_authority())):
         # The source's credentials were rotated after an interrupted command had derived these.
         authority = replace(source.load_authority().create_next_phase(), run_id=authority.run_id)
@@ -95,7 +127,7 @@ def end_predecessor(
         repeat_exclusions(source)
         _check_inheritance_size(source)
     if abandoned and (other := read_predecessor(abandoned)):  # `start` refuses it from now on.
-        store_predecessor(abandoned, Predecessor(other.directory, other.stage_count))
+        store_predecessor(abandoned, replace(other, inheritance=b"", verifiers=()))
         copy_invitation_batches(abandoned, state, run_directory)
     succession = Succession(authority.run_id, config.cluster.verifiers)
     request_change(source, EndRun(succession, abandoned_id), Applied)
@@ -126,6 +158,10 @@ def _request_state(source: RunDirectory) -> LedgerState:
             f"the run in {source.path} must be running to hand over its workers, but {error}. "
             "Start its trusted nodes, and repeat the command."
         ) from error
+
+
+def _get_verifiers(source: RunDirectory, state: LedgerState) -> tuple[str, ...]:
+    return select_members(source.read_config().cluster, state.verifiers).verifiers
 
 
 def _check_successor(
