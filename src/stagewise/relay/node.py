@@ -47,18 +47,19 @@ class _Relay:
         address = listen_address or self._identity.address
         listener = await self._host.network.listen(address, self._accept_connection)
         try:
+            owner: str | None = None
             while True:
-                verifier = self._host.random.choice(list(self._verifiers))
-                owner = await self._run_session(verifier)
                 # After a restore, the owner can be a verifier that has been removed since.
-                if owner is not None and owner in self._verifiers:
-                    await self._run_session(owner)
-                await asyncio.sleep(RETRY_SECONDS)
+                names = list(self._verifiers)
+                verifier = owner if owner in names else self._host.random.choice(names)
+                is_referred, owner = verifier == owner, await self._run_session(verifier)
+                if is_referred or owner not in self._verifiers:
+                    await asyncio.sleep(RETRY_SECONDS)
         finally:
             listener.close()
 
     async def _run_session(self, verifier: str) -> str | None:
-        """Serve `verifier` for as long as possible, or return the owner that it names."""
+        """Serve `verifier` for as long as possible, and return any other owner that is known."""
         try:
             async with asyncio.timeout(2 * self._timeout_seconds):
                 connection = await self._host.network.connect(self._verifiers[verifier], verifier)
@@ -76,6 +77,8 @@ class _Relay:
             connection.closed.add_done_callback(lambda _: watching.cancel())
             await self._session.run(MAX_SILENCE_RATIO * admission.timeout_seconds)
             logger.info("the connection to %s closed: %s", verifier, connection.close_reason)
+            if watching.done() and not watching.cancelled():
+                return watching.result()
         except (ConnectionError, TimeoutError, RequestError) as error:
             if self._logged_errors.get(verifier) != (cause := str(error) or "it does not answer"):
                 logger.info("cannot join through %s: %s", verifier, cause)
@@ -86,8 +89,8 @@ class _Relay:
             self._session = None
         return None
 
-    async def _watch_owner(self, admission: RelayAdmission, connection: Connection) -> None:
-        """While the verifier is silent, ask the others whether its stage has moved."""
+    async def _watch_owner(self, admission: RelayAdmission, connection: Connection) -> str | None:
+        """While the verifier is silent, ask the others for a new owner, and return it."""
         others = [name for name in admission.verifiers if name != admission.owner]
         while others:
             byte_count = connection.received_byte_count
@@ -98,6 +101,8 @@ class _Relay:
                         owner = await self._find_owner(self._host.random.choice(others))
                     if owner != admission.owner:
                         connection.abort(f"its stage has moved to {owner}")
+                        return owner
+        return None
 
     async def _find_owner(self, verifier: str) -> str:
         connection = await self._host.network.connect(self._verifiers[verifier], verifier)
