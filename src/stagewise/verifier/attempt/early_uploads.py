@@ -49,6 +49,7 @@ class EarlyUploads:
                 share = self._sealed_shares.get(link, [])
             share = [work for work in share if not work.is_held_out]
             is_reassigned = any(work.link is not link for work in share)
-            if share and not is_reassigned and self._returned.issuperset(share):
+            is_complete = not is_reassigned and self._returned.issuperset(share)
+            if share and is_complete and link in self._shares.active:
                 self._slow_links.remove(link)
                 self._start_upload(share)
