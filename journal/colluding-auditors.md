@@ -45,3 +45,7 @@ could send it the same values: the figures count every hostile worker as an ally
 
 `test_forgery_is_not_committed_if_the_draw_selects_only_colluders`, `test_operand_that_only_colluders_confirm_penalizes_no_other_stage` and
 `test_auditor_count_rises_as_honest_workers_leave_the_draw`. `test_forgery_is_not_committed_if_its_four_auditors_collude` is expected to fail.
+
+## The default is now ten
+
+The residual risk was within the stated assumption, so the default is now [a full quorum](one-honest-voter.md), and that test passes.

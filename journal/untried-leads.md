@@ -33,7 +33,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - With fewer microbatches than suspects and starved workers, the required IDs of `Router` can displace a retest.
 - One pause may keep an honest auditor's weight near 0 for hundreds of attempts.
 - `_cover_microbatches` can reselect a worker that is in backoff for a lowered limit, ahead of honest workers in backoff.
-- Honest faults that show only in reviews count as strikes for admitted work. That is untested.
 - After a rollback or a lower depth, one step uses a replica that was predicted for the old depth.
 
 ## Ledger, restores and settings

@@ -91,3 +91,5 @@ worker once the stalled stage has a live worker and awaits none, and only then d
 
 A stage still stalls if two thirds of its initial members leave, or of those that stayed for over 10,000 steps, once their list is the only one.
 So it does at 12 workers if it has long had a daily peak of 36. A run with short steps reaches those counts in less than a day.
+
+Short lists, and a quorum that turnover does not raise, were [later replaced](one-honest-voter.md).

@@ -160,10 +160,16 @@ class SchedulingConfig(Section, frozen=True, kw_only=True):
     task_timeout_seconds: PositiveFloat = 2.0
     """The time that a task may take beyond its expected duration before it is reassigned. The
     verifier reassigns sooner if the stage's measured latencies allow. Never gives a strike."""
-    min_workers_per_stage: PositiveInt = 1
-    """The first step waits until each stage has this many workers."""
+    min_workers_per_stage: PositiveInt | Literal["auto"] = "auto"
+    """The first step waits until each stage has this many workers. "auto" is half of the
+    invitations for each stage, and at most 15, so that the first to join cannot commit alone."""
     rebalance_seconds: PositiveFloat = 30.0
     """After a worker has been absent for this long, one from another stage may replace it."""
+
+    @property
+    def min_worker_count(self) -> int:
+        """The lowest value that `min_workers_per_stage` can stand for."""
+        return 1 if self.min_workers_per_stage == "auto" else self.min_workers_per_stage
 
 
 class VerificationConfig(Section, frozen=True, kw_only=True):
@@ -171,9 +177,10 @@ class VerificationConfig(Section, frozen=True, kw_only=True):
 
     audit_fraction: Fraction = 1.0
     """The probability that peers repeat a share of which nothing is suspect."""
-    auditor_count: PositiveInt | Literal["quorum"] = 4
-    """The peers that repeat such a share. A forgery is committed only if all of them collude.
-    "quorum" rules that out, at the price of a third of a stage's workers for each share."""
+    auditor_count: PositiveInt | Literal["quorum"] = 10
+    """The peers that repeat such a share, or all if a stage has fewer. A forgery is committed only
+    if all of them collude, which 10 rule out for a hostile third of up to 32 workers. "quorum"
+    rules it out in larger stages too. 4 halves the computation, and lets some forgeries through."""
     min_live_workers: PositiveInt | Literal["auto"] = "auto"
     """A stage stalls unless this many workers confirm a step. "auto" is more than a third of its
     members, and at least 2. Set a lower number only for machines that you trust: with 1, a lone

@@ -63,7 +63,7 @@ def test_run_directory_and_its_file_give_their_own_machines(tmp_path):
 @pytest.mark.parametrize(
     ("option", "status", "expected"),
     [
-        ("--workers=30", 1, "at least 128 workers"),
+        ("--workers=30", 1, "at least 240 workers"),
         ("--workers=100000000", 1, "workers_per_stage"),
         ("--uplink-mbit=nan", 2, "not a number"),
         ("--hostile-fraction=10", 2, "range"),

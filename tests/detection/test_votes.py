@@ -6,15 +6,17 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stagewise.config import VerificationConfig
+from stagewise.config import LocalConfig, RunConfig, TrainingConfig, VerificationConfig
 from stagewise.detection.auditor_count import (
     compute_auditor_count,
     compute_collusion_probability,
     describe_collusion_risk,
 )
+from stagewise.detection.disputes import OpenDisputes
 from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.violators import Results, Violators
 from stagewise.detection.votes import Vote
+from stagewise.detection.worker_states import STRIKE_LIFETIME_ATTEMPTS
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.work_items import Result, Review, UploadClaim, WorkItem
@@ -140,16 +142,46 @@ def test_p7_violations_of_tainted_microbatches_stop_counting():
 @pytest.mark.parametrize(
     ("settings", "worker_count", "expected_text"),
     [
-        ({}, 30, "0% with 3 hostile, and 2.23% with 10 hostile"),
-        ({"auditor_count": "quorum"}, 30, "0% with 3 hostile, and 0% with 10 hostile"),
+        ({}, 30, "10 of a stage's 30 workers. No forgery is committed"),
+        ({}, 32, "outvoted with up to 10 hostile in a stage"),
+        ({}, 128, "0.018% with 42 hostile"),
+        ({}, 128, "probability of up to 1.1e-06% and 45.4%"),
+        ({"auditor_count": 4}, 30, "0% with 3 hostile, and 2.23% with 10 hostile"),
+        ({"auditor_count": "quorum"}, 128, "42 of a stage's 128 workers. No forgery"),
         ({"auditor_count": 1}, 30, "9.66% with 3 hostile"),
         ({"audit_fraction": 0.5}, 30, "50% with 3 hostile"),
-        ({}, 2, "up to 0% with 1 hostile."),
+        ({}, 2, "with up to 1 hostile in a stage."),
         ({"min_live_workers": 1}, 1, "has no auditor"),
     ],
 )
 def test_described_risk_follows_the_settings(settings, worker_count, expected_text):
-    assert expected_text in describe_collusion_risk(VerificationConfig(**settings), worker_count)
+    config = RunConfig(
+        training=TrainingConfig(step_count=50_000),
+        verification=VerificationConfig(**settings),
+        local=LocalConfig(workers_per_stage=worker_count),
+    )
+    assert expected_text in describe_collusion_risk(config)
+
+
+@pytest.mark.parametrize(
+    ("digests", "violator_ids", "outvoted_ids"),
+    [("abb", (), set()), ("abbb", (), {0}), ("aabb", {0, 1}, set()), ("abbb", {1}, {0})],
+)
+def test_p7_two_of_four_live_workers_give_no_strike(digests, violator_ids, outvoted_ids):
+    vote = create_vote(digests, 4, violator_ids)
+    vote = vote._replace(quorum=vote.quorum._replace(live_count=4))
+    assert vote.decide_claim() == (False, outvoted_ids)
+
+
+def test_dispute_ends_with_its_confirmation_or_expires_like_a_strike():
+    disputes = OpenDisputes()
+    for attempt_number in (7, 5, 7):
+        disputes.add_dispute(1, attempt_number)
+    for _ in range(2):
+        assert disputes.has_dispute(1, 5 + STRIKE_LIFETIME_ATTEMPTS)
+        disputes.remove_dispute(1, 7)
+    assert disputes.has_dispute(1, 4 + STRIKE_LIFETIME_ATTEMPTS) and not disputes.has_dispute(2, 7)
+    assert not disputes.has_dispute(1, 5 + STRIKE_LIFETIME_ATTEMPTS)
 
 
 def test_opponent_of_a_hand_off_does_not_support_its_upload():

@@ -43,7 +43,7 @@ def test_stage_commits_while_attendance_swings_between_30_and_12_around_a_crowd(
 
 
 def test_colluders_that_remain_of_a_crowd_commit_nothing_and_are_evicted():
-    """They are 5 of 27 members, and outnumber the 3 initial ones."""
+    """They are 5 of 27 members, and outnumber the 3 initial ones, which are no quorum either."""
     with create_harness(*ONE_STAGE, "local.workers_per_stage=3") as harness:
         harness.run_steps(2)
         initial_workers, crowd = list(harness.cluster.workers), add_crowd(harness, 24, 10)
@@ -53,6 +53,9 @@ def test_colluders_that_remain_of_a_crowd_commit_nothing_and_are_evicted():
             worker.start_attack(parse_attack_spec("upload_poisoning,reviewer=confirm"), exchange)
         assert_stalled(harness, "5 of 27 members are live, and a step needs 10")
         for worker in initial_workers:
+            worker.machine.start_process()
+        assert_stalled(harness, "8 of 27 members are live, and a step needs 10")
+        for worker in crowd[5:12]:
             worker.machine.start_process()
         assert_commits(harness, step_count=30)
         assert harness.totals.state.evictions.keys() == get_worker_ids(harness, crowd[:5])

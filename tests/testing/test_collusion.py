@@ -122,7 +122,7 @@ def test_eviction_of_departed_workers_ends_the_stall():
     with create_harness(*NINE_WORKERS) as harness:
         harness.run_steps(3)
         kill_workers(departed := list_honest_workers(harness)[2:])
-        assert_stalled(harness, "Restart or add workers, or lower verification.min_live_workers")
+        assert_stalled(harness, "Restart or add workers, or run a trusted worker")
         for worker_id in get_worker_ids(harness, departed[:4]):
             harness.call_coordinator(EvictWorker(worker_id, "departed"))
         assert_commits(harness)
@@ -169,7 +169,7 @@ def test_auditor_that_is_evicted_during_the_last_round_confirms_nothing(monkeypa
         harness.run_until(lambda: auditor_ids)
         harness.call_coordinator(EvictWorker(auditor_ids[0], "a test"))
         assert_commits(harness, step_count=1)
-    assert min(len(upload.reviews.keys() - auditor_ids) for upload in uploads) == 3
+    assert min(len(upload.reviews.keys() - auditor_ids) for upload in uploads) >= 4
 
 
 def test_min_live_workers_replaces_the_quorum():
@@ -191,12 +191,13 @@ def test_gradual_departure_gives_colluders_no_quorum(monkeypatch):
 
 
 @pytest.mark.parametrize("start_step", [0, 8])
-def test_second_honest_worker_ends_the_stall_of_three_attackers_among_four(start_step):
+def test_honest_majority_ends_the_stall_of_three_attackers_among_four(start_step):
     with create_harness(*NINE_WORKERS, "local.workers_per_stage=4") as harness:
         harness.run_steps(3)
         harness.add_attacks([f"zeros,stage=0,count=3,start_step={start_step}"])
         assert_stalled(harness, "add workers")
-        harness.cluster.add_worker(0)
+        for _ in range(3):
+            harness.cluster.add_worker(0)
         assert_commits(harness)
 
 

@@ -189,3 +189,18 @@ def test_correct_results_of_a_refuted_ally_cancel_no_strike():
         harness.add_attacks([f"{__name__}:SingleZeroActivation,stage=0", forgers])
         harness.run_steps(1)
     assert len(harness.totals.state.worker_records) == 3
+
+
+def test_p7_false_reviewer_and_cancelling_neighbour_strike_no_honest_worker():
+    """The neighbour's gradients can make an honest upload of the wide first stage a violation."""
+    overrides = (
+        *("model.stage_count=2", "model.layer_count=2", "model.sequence_length=16"),
+        *("model.hidden_size=256", "model.intermediate_size=256"),
+        *("training.microbatch_count=16", "local.workers_per_stage=4"),
+    )
+    with create_harness(*overrides) as harness:
+        harness.add_attacks(["cancelling_gradients,stage=1", "false_reviewer,stage=0"])
+        harness.run_steps(12)
+        records = harness.get_worker_records()
+    assert not any(record.false_strike for record in records)
+    assert all(bool(record.evidence) == bool(record.attack) for record in records)

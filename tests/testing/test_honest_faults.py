@@ -85,3 +85,23 @@ def test_p6_stage_with_one_worker_stalls_until_another_returns():
         machines[0].start_process()
         harness.run_steps(6)
     assert (harness.totals.step_count, harness.totals.state.evictions) == (6, {})
+
+
+class ReviewFault:
+    """Changes only the activations of audits."""
+
+    reviewer = "attack"
+
+    def corrupt_activation(self, output, context):
+        return 1.01 * output if context.is_audit else output
+
+
+def test_p9_transient_fault_that_shows_only_in_reviews_evicts_no_worker():
+    with create_harness(*FOUR_WORKERS) as harness:
+        harness.run_steps(3)
+        worker = harness.cluster.list_workers(0)[0]
+        worker.alter_results(parse_attack_spec(f"{__name__}:ReviewFault"))
+        harness.run_steps(6)
+        worker.restore_results()
+        harness.run_steps(12)
+    assert harness.totals.strike_counts and harness.totals.state.evictions == {}

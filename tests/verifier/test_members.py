@@ -64,11 +64,20 @@ def test_min_live_workers_does_not_lower_the_quorum_of_a_dispute():
     assert (quorum.size, quorum.required_count) == (11, 2)
 
 
-def test_slow_newcomers_raise_only_the_quorum_of_a_dispute():
+def test_slow_newcomers_raise_the_quorum_only_while_they_are_live():
+    """Otherwise two fast colluders that joined first would commit alone."""
     stage = Stage(2)
     stage.commit_steps(range(2), slow_ids=range(2, 30))
-    quorum = stage.select_quorum(range(2), slow_ids=range(2, 30))
-    assert (quorum.size, quorum.required_count) == (11, 2)
+    assert stage.select_quorum(range(2), slow_ids=range(2, 30))[1:3] == (11, 11)
+    assert stage.select_quorum(range(2))[1:3] == (2, 2)
+
+
+@pytest.mark.parametrize(("initial_count", "added_count", "size"), [(5, 2, 3), (5, 60, 11)])
+def test_turnover_raises_the_quorum_up_to_11(initial_count, added_count, size):
+    stage = Stage(initial_count)
+    for worker_id in range(initial_count, initial_count + added_count):
+        stage.commit_steps([0, worker_id])
+    assert stage.select_quorum([0, initial_count])[1:3] == (size, size)
 
 
 def test_enrolment_without_weights_counts_only_before_the_first_commit():
@@ -95,6 +104,14 @@ def test_turnover_does_not_change_the_member_count():
         assert stage.count_members() == 30
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="turnover raises no quorum above 11")
+def test_eleven_colluders_that_replace_members_are_no_quorum():
+    """They are 11 of 41 members."""
+    stage = Stage()
+    stage.commit_steps(range(11, 41))
+    assert not stage.can_commit(range(30, 41))
+
+
 def test_newcomers_replace_all_members_only_as_a_quorum():
     stage = Stage()
     assert stage.can_commit(range(30, 41)) and not stage.can_commit(range(30, 40))
@@ -113,11 +130,11 @@ def test_any_12_of_30_workers_commit_before_and_after_a_crowd(initial_count):
 
 
 def test_colluders_that_remain_of_a_crowd_are_no_quorum():
-    stage, colluder_ids = Stage(9), range(9, 16)
-    stage.commit_steps(range(60))
-    quorum = stage.select_quorum(range(16))
+    stage, colluder_ids = Stage(12), range(12, 21)
+    stage.commit_steps(range(66))
+    quorum = stage.select_quorum(range(21))
     assert (
-        stage.can_commit(range(16)) and quorum.count_votes([0, 1, 2, *colluder_ids]) < quorum.size
+        stage.can_commit(range(21)) and quorum.count_votes([0, 1, 2, *colluder_ids]) < quorum.size
     )
     assert not stage.can_commit([0, 1, 2, *colluder_ids])
 
@@ -133,7 +150,6 @@ def test_p7_hostile_third_is_no_quorum_while_over_a_tenth_is_honest_and_live(see
         assert quorum.count_votes(range(10)) < min(quorum.size, quorum.required_count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="honest ones must continue")
 def test_hostile_initial_members_alone_are_no_quorum():
     stage = Stage(2)
     stage.commit_steps(range(20), 20)
@@ -157,20 +173,19 @@ def test_crowd_is_forgotten_before_the_earlier_list_expires():
     assert stage.count_members() == 31 and stage.select_quorum(live_ids).is_voter(101)
 
 
-def test_short_earlier_list_needs_a_majority_and_two_thirds_of_its_members():
-    stage = Stage(5)
+@pytest.mark.parametrize("initial_count", range(2, 11))
+def test_up_to_10_first_members_of_30_are_no_quorum(initial_count):
+    stage = Stage(initial_count)
     stage.commit_steps(range(30))
-    assert not stage.can_commit(range(3))
-    assert stage.select_quorum(range(4))[1:3] == (3, 3)
-    assert stage.select_quorum(range(11))[:3] == (30, 9, 9)
-    assert stage.select_quorum(range(14))[:3] == (30, 11, 11)
+    for count in range(1, 15):
+        assert stage.select_quorum(range(count))[:3] == (30, 11, 11)
 
 
-def test_short_earlier_list_commits_with_the_rest_of_a_crowd():
-    stage = Stage(2)
+def test_earlier_list_needs_11_of_its_own_members():
+    stage = Stage(11)
     stage.commit_steps(range(100))
-    quorum = stage.select_quorum(range(12))
-    assert quorum.count_votes(range(7)) >= quorum.size > quorum.count_votes(range(1, 12))
+    quorum = stage.select_quorum(range(21))
+    assert quorum.count_votes(range(11)) >= quorum.size > quorum.count_votes(range(1, 21))
 
 
 def test_moved_worker_is_a_member_until_a_newcomer_replaces_it():
@@ -212,12 +227,17 @@ def test_turnover_after_a_crowd_does_not_raise_the_quorum_for_good():
     assert stage.count_members() == 30 and stage.can_commit(range(12))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their lists include the crowd")
 def test_workers_that_join_after_a_crowd_count_toward_12_of_30():
     stage = Stage()
     stage.commit_steps(range(102))
     stage.commit_steps([*range(28), 102, 103])
     assert stage.can_commit([*range(10), 102, 103])
+
+
+def test_colluders_that_join_after_a_crowd_are_no_quorum():
+    stage = Stage()
+    stage.commit_steps(range(102))
+    assert not stage.can_commit(range(102, 117))
 
 
 def test_evicted_worker_is_no_member():

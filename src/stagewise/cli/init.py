@@ -305,7 +305,7 @@ def command(
         _take_over_workers(run_directory, predecessor, config, abandoned_id.lower())
     print_model_notes(config, metadata_location, is_started)
     print_requirements(config)
-    click.echo(describe_collusion_risk(config.verification, config.local.workers_per_stage))
+    click.echo(describe_collusion_risk(config))
     if added_verifiers:
         click.echo(ADDITION_STEPS.format(directory=run_directory.path))
     elif removed_verifiers and is_started:

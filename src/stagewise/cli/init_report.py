@@ -48,7 +48,9 @@ def describe_succession(ended: LedgerState, weights: Provenance | None) -> str:
 
 
 def print_requirements(config: RunConfig) -> None:
+    from stagewise.deployment.planning.plan import DEFAULT_HOSTILE_FRACTION, describe_volunteer_cost
     from stagewise.deployment.planning.requirements import estimate_requirements
+    from stagewise.deployment.planning.roofline import Scenario
 
     worker_count = config.local.workers_per_stage
     table = Table("each", "memory", "disk", "sent a step", "received a step", box=None)
@@ -61,6 +63,9 @@ def print_requirements(config: RunConfig) -> None:
     )
     create_console().print(table)
     click.echo("A verifier that takes over a lost one's stages needs room for those as well.")
+    relay_count = len(config.cluster.relays) // config.model.stage_count
+    scenario = Scenario(verifier_count, relay_count, DEFAULT_HOSTILE_FRACTION)
+    click.echo(describe_volunteer_cost(config, scenario))
 
 
 def format_next_steps(

@@ -12,16 +12,20 @@ from stagewise.cli.formatting import create_console
 from stagewise.cli.options import PRESET_NAME, LocalPath, override_option
 from stagewise.config import RunConfig
 from stagewise.deployment.configuration.run_file import load_config
-from stagewise.deployment.planning.plan import Plan, create_plan
+from stagewise.deployment.planning.plan import (
+    DEFAULT_HOSTILE_FRACTION,
+    DEFAULT_TFLOPS,
+    Plan,
+    create_plan,
+)
 from stagewise.deployment.planning.roofline import PROCESS_BYTES_PER_SECOND, Scenario
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.transport.peers import get_verifier_addresses
 
-DEFAULT_TFLOPS = 15.0
 LIMITS = {
     "uplinks": ("workers' uplinks", "Faster uplinks help more than further workers."),
-    "downlinks": ("workers' downlinks", "Add workers, or lower verification.auditor_count."),
-    "devices": ("workers' devices", "Add workers, or lower verification.auditor_count."),
+    "downlinks": ("workers' downlinks", "Add workers."),
+    "devices": ("workers' devices", "Add workers."),
     "verifier_link": (
         "verifiers' links",
         "Use faster links, a verifier for each stage, or relays.",
@@ -59,7 +63,7 @@ POSITIVE = _FiniteRange(1e-3, 1e9)
 @click.option(
     "--hostile-fraction",
     type=_FiniteRange(0, 1 / 3),
-    default=0.1,
+    default=DEFAULT_HOSTILE_FRACTION,
     show_default=True,
     help="These workers are evicted, and do no work.",
 )
@@ -145,6 +149,7 @@ def _print_plan(config: RunConfig, plan: Plan) -> None:
         "tokens": f"{plan.token_count:,}, at {plan.tokens_per_second:,.0f} a second",
         "limit": f"The {subject}. {advice}",
         "collusion": plan.collusion_risk,
+        "volunteers": plan.volunteer_cost,
     }
     if local.rate_scale != 1 and local.delay_scale:
         rows["step"] += f", which stands for {plan.step_seconds / local.delay_scale:.1f} s"

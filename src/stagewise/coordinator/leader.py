@@ -333,7 +333,7 @@ class Leader:
         for index, placement in enumerate(state.placements):
             # The contributors of the last commit may have left during the stall.
             if (count := self._health.count_waiting_workers(index, placement.owner)) is not None:
-                count = max(count, self._config.scheduling.min_workers_per_stage)
+                count = max(count, self._config.scheduling.min_worker_count)
                 footprint = estimate_footprint(self._config, index, count, len(state.cursors))
                 footprints[index] = min(footprints[index], footprint)
         cluster = self._health.get_view(self._machines)

@@ -28,6 +28,7 @@ from stagewise.protocol.records import (
 from stagewise.protocol.trusted import Application, StageReport
 from stagewise.storage.errors import RecordError
 from stagewise.storage.ledger import Ledger
+from stagewise.storage.start_count import compute_start_count
 
 logger = logging.getLogger(__name__)
 
@@ -100,7 +101,7 @@ class WorkerRegistry:
         state = self._ledger.state
         if state.is_paused or state.committed_step_count >= config.training.step_count:
             return ()
-        start_count = 0 if state.attempt_count else config.scheduling.min_workers_per_stage
+        start_count = 0 if state.attempt_count else compute_start_count(config, state)
         min_count = max(config.verification.min_worker_count, start_count)
         reports = self._list_stage_reports()
         return plan_moves(state, reports, self._census, min_count, self._generator)

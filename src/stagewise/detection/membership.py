@@ -58,7 +58,7 @@ def remove_members(members: Sequence[Member], worker_ids: Set[int]) -> list[Memb
 def record_attendance(
     members: Sequence[Member], live_ids: Set[int], prompt_ids: Set[int], commit_count: int
 ) -> list[Member]:
-    """A worker joins once it is in `prompt_ids`, so that slow newcomers delay no step."""
+    """A worker joins once it is in `prompt_ids`, so a slow one counts only while it is live."""
     new_ids = sorted(prompt_ids - {member.worker_id for member in members})
     newcomers = [Member(key, count_members(members), commit_count, commit_count) for key in new_ids]
     updated, live_count = [], 0

@@ -1,8 +1,9 @@
 """Decides which sets of a stage's workers include an honest one. Pure.
 
 At most a third of the members are hostile, so more than a third are a quorum. After a crowd has
-left, too few are live for that. A quorum of an earlier list of the members then suffices too.
-Every worker's digest counts in either case. See journal/voters.md.
+left, too few are live for that. A quorum of an earlier list of the members then suffices too, if it
+has `SAFE_QUORUM_SIZE` of them. Every worker's digest counts in either case. See journal/voters.md
+and journal/one-honest-voter.md.
 """
 
 import math
@@ -11,11 +12,13 @@ from typing import NamedTuple
 
 from stagewise.config import VerificationConfig
 from stagewise.detection import membership
-from stagewise.detection.membership import Member, remove_members
+from stagewise.detection.membership import Member, count_members
 
 SAFE_QUORUM_SIZE = 11
 """If a tenth of a run is hostile, fewer than 2 in 10,000 lists hold a hostile quorum of this size.
-A third of a shorter list is often hostile, so a shorter earlier list needs more than that."""
+A third of a shorter list is often hostile."""
+MAX_SAFE_MEMBER_COUNT = 3 * SAFE_QUORUM_SIZE - 1
+"""The largest stage in which `SAFE_QUORUM_SIZE` workers exceed a third."""
 
 
 class EarlierList(NamedTuple):
@@ -53,6 +56,18 @@ class Quorum(NamedTuple):
     trusted_ids: frozenset[int] = frozenset()
     """Empty unless too few voters are live. One of these then confirms each result."""
     earlier_lists: tuple[EarlierList, ...] = ()
+    live_count: int = 0
+    """The voters that could take a task at the start of the attempt."""
+
+    @property
+    def majority_count(self) -> int:
+        """Fewer voters neither give a strike nor overrule a digest."""
+        return self.live_count // 2 + 1
+
+    @property
+    def decisive_count(self) -> int:
+        """This many voters with one digest confirm it, and outvote any other."""
+        return max(self.size, self.required_count, self.majority_count)
 
     @property
     def min_voter_count(self) -> int:
@@ -68,12 +83,17 @@ class Quorum(NamedTuple):
         has_quorum = any(item.is_quorum(voter_ids) for item in self.earlier_lists)
         return max(len(voter_ids), self.size * has_quorum)
 
+    def can_confirm(self, worker_ids: Iterable[int]) -> bool:
+        """Return whether `worker_ids` may commit a result on which they all agree."""
+        return self.count_votes(worker_ids) >= self.required_count
+
     def describe_shortage(self, worker_ids: Iterable[int], state: str) -> str:
         """Return the cause of a stall in which only `worker_ids` are in `state`."""
         return (
             f"too few workers to check each other: {self.count_votes(worker_ids)} of "
             f"{self.member_count} members {state}, and a step needs {self.required_count}. Restart "
-            "or add workers, or lower verification.min_live_workers if you trust the remaining ones"
+            "or add workers, or run a trusted worker. Only if you trust the remaining ones, evict "
+            "the departed members or lower verification.min_live_workers"
         )
 
 
@@ -84,7 +104,27 @@ def compute_quorum(member_count: int, connected_count: int, config: Verification
     return Quorum(member_count, _compute_size(max(member_count, connected_count)), required_count)
 
 
-def add_earlier_lists(
+def select_quorum(
+    members: Sequence[Member],
+    assigned_ids: Set[int],
+    connected_ids: Set[int],
+    live_ids: Set[int],
+    config: VerificationConfig,
+) -> Quorum:
+    """Return the quorum of `assigned_ids`. The other members have moved to another stage."""
+    live_ids, connected_ids = live_ids & assigned_ids, connected_ids & assigned_ids
+    member_ids = {member.worker_id for member in members}
+    # Turnover and slow newcomers add voters without raising the attendance. They raise the quorum
+    # only to `SAFE_QUORUM_SIZE`, or every long run would stall.
+    voter_count = len(member_ids & assigned_ids | live_ids)
+    member_count = max(count_members(members), min(voter_count, MAX_SAFE_MEMBER_COUNT))
+    full = compute_quorum(member_count, len(connected_ids), config)._replace(
+        voter_ids=frozenset(assigned_ids), live_count=len(live_ids)
+    )
+    return _add_earlier_lists(full, members, member_ids - assigned_ids, live_ids, config)
+
+
+def _add_earlier_lists(
     full: Quorum,
     members: Sequence[Member],
     moved_ids: Set[int],
@@ -94,15 +134,25 @@ def add_earlier_lists(
     """Return `full` itself, unless a hostile tenth of the members could block it.
 
     `moved_ids` were drawn at random. If too few members remain for `full`, they are a list too.
+    So are all voters together, if workers that still download the weights have raised `full.size`.
     """
     honest_count = len(live_ids) - math.ceil(full.member_count / 10)
     if honest_count >= full.size:
         return full
-    # A list can be hostile, so it overrules no majority, and a short one at most that tenth.
-    limits = honest_count, config.min_worker_count
-    lists = list(_iterate_lists(members, live_ids, *limits))
-    if moved_ids and len(remaining := remove_members(members, moved_ids)) < full.required_count:
-        lists += _iterate_lists(remaining, live_ids, *limits)
+    # A list can be hostile, so it overrules no majority.
+    min_count = max(config.min_worker_count, full.majority_count)
+    lists = [
+        EarlierList(frozenset(live_ids), max(size, min_count), listed_ids, size)
+        for listed_ids, size in _iterate_lists(members, full.size)
+        if len(listed_ids & live_ids) >= size
+    ]
+    remaining_ids = frozenset(member.worker_id for member in members) - moved_ids
+    remaining_ids |= frozenset() if moved_ids else live_ids
+    if (count := len(remaining_ids)) < full.required_count or not moved_ids:
+        size = max(_compute_size(count), min(count // 2 + 1, SAFE_QUORUM_SIZE))
+        if len(remaining_ids & live_ids) >= max(size, min(2 * count // 3 + 1, SAFE_QUORUM_SIZE)):
+            total_count = max(size, min_count, honest_count * (size < SAFE_QUORUM_SIZE))
+            lists.append(EarlierList(frozenset(live_ids), total_count, remaining_ids, size))
     if not (lists := [item for item in lists if item.total_count < full.size]):
         return full
     quorum = full._replace(earlier_lists=tuple(lists))
@@ -113,25 +163,26 @@ def add_earlier_lists(
 
 
 def _iterate_lists(
-    members: Sequence[Member], live_ids: Set[int], honest_count: int, min_count: int
-) -> Iterator[EarlierList]:
-    """A list expires once a later member has outstayed the visitors that came with it."""
+    members: Sequence[Member], full_size: int
+) -> Iterator[tuple[frozenset[int], int]]:
+    """Yield the worker IDs and the quorum of each earlier list.
+
+    A list has the members up to some arrival. A second one adds those that joined after the crowd
+    had left. Both expire once a later member has outstayed the visitors that came with it.
+    """
+    if full_size <= SAFE_QUORUM_SIZE:
+        return
     tenure = 2 * membership.MAX_VISIT_COMMIT_COUNT
     lengths = [length for length, member in enumerate(members, 1) if member.has_stayed(tenure)]
-    min_length, live_count = max(lengths, default=0), 0
-    for length, member in enumerate(members, 1):
-        live_count += member.worker_id in live_ids
-        successor = members[length] if length < len(members) else None
-        is_partial = successor and successor.first_commit_count == member.first_commit_count
-        if length < min_length or is_partial:
+    for length in range(max([SAFE_QUORUM_SIZE, *lengths]), len(members)):
+        last, later = members[length - 1], members[length:]
+        if later[0].first_commit_count == last.first_commit_count:
             continue
-        count = member.peak_count
-        size = max(_compute_size(count), min(count // 2 + 1, SAFE_QUORUM_SIZE))
-        if live_count >= max(size, min_count, min(2 * count // 3 + 1, SAFE_QUORUM_SIZE)):
-            majority_count = max(len(live_ids) // 2 + 1, honest_count * (size < SAFE_QUORUM_SIZE))
-            total_count = max(size, min_count, majority_count)
-            listed_ids = frozenset(item.worker_id for item in members[:length])
-            yield EarlierList(frozenset(live_ids), total_count, listed_ids, size)
+        listed_ids, count = frozenset(item.worker_id for item in members[:length]), last.peak_count
+        yield listed_ids, max(SAFE_QUORUM_SIZE, _compute_size(count))
+        if added_ids := {item.worker_id for item in later if item.own_peak_count <= count}:
+            size = max(SAFE_QUORUM_SIZE, _compute_size(count + len(added_ids)))
+            yield listed_ids | added_ids, size
 
 
 def _compute_size(worker_count: int) -> int:

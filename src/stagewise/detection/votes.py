@@ -3,10 +3,11 @@
 Honest digests are equal on any operands. A quorum includes an honest worker, so the digest of a
 quorum is right, and every other is wrong.
 
-If more than a third of a stage are hostile, that no longer holds. Three rules then keep honest
-workers from strikes. A quorum blames nobody if it has a rival. *Violators*, the workers whose own
-results the statistics reject, do not count toward a quorum that blames. And a quorum in which all
-have a recent strike blames only such workers, or a violation.
+If more than a third of a stage are hostile, that no longer holds. Four rules then keep honest
+workers from strikes. A minority of the live voters neither blames nor overrules anybody. A quorum
+blames nobody if it has a rival. *Violators*, the workers whose own results the statistics reject,
+do not count toward a quorum that blames. And a quorum in which all have a recent strike blames only
+such workers, or a violation.
 """
 
 from collections import defaultdict
@@ -64,8 +65,11 @@ class Vote(NamedTuple):
         if not self.is_disputed:
             auditor_ids = self.digests.keys() - {self.claimant_id}
             return self.auditor_count - sum(key not in self.violator_ids for key in auditor_ids)
-        _, count, rival_count = self._rank_credible_digests()
-        return max(self.quorum.size, self.quorum.required_count, rival_count + MIN_LEAD) - count
+        digest, count, rival_count = self._rank_credible_digests()
+        return max(
+            max(self.quorum.size, self.quorum.required_count, rival_count + MIN_LEAD) - count,
+            self.quorum.majority_count - self._count_senders(digest),
+        )
 
     def decide_claim(self) -> Decision:
         quorum, digests = self.quorum, self.digests
@@ -73,8 +77,7 @@ class Vote(NamedTuple):
             is_contested = self.is_disputed or self.is_violation
             return Decision(self._is_repeated_on_trust and not is_contested)
         if not self.is_disputed:
-            has_quorum = quorum.count_votes(digests) >= quorum.required_count
-            return Decision(has_quorum or self.count_missing_digests() <= 0)
+            return Decision(quorum.can_confirm(digests) or self.count_missing_digests() <= 0)
         claim = digests.get(self.claimant_id)
         supporter_ids = {key for key, item in digests.items() if item == claim}
         opponent_ids = digests.keys() - supporter_ids
@@ -82,14 +85,20 @@ class Vote(NamedTuple):
         digest, count, rival_count = self._rank_credible_digests()
         # In a stage of two, a violation replaces the second opponent.
         is_pair = quorum.member_count <= quorum.count_votes(digests) == len(digests) == 2
-        count += self.is_violation and count == 1 and is_pair
-        if count >= quorum.size > rival_count:
+        bonus_count = self.is_violation and count == 1 and is_pair
+        has_majority = self._count_senders(digest) + bonus_count >= quorum.majority_count
+        if has_majority and count + bonus_count >= quorum.size > rival_count:
             outvoted_ids = frozenset(key for key, item in digests.items() if item != digest)
             if digests.keys() - outvoted_ids <= self.struck_ids:
                 outvoted_ids &= self.struck_ids | (supporter_ids if self.is_violation else set())
             return Decision(is_supported and digest == claim, outvoted_ids)
-        is_majority = sum(map(quorum.is_voter, supporter_ids)) > len(opponent_ids)
-        return Decision(is_supported and is_majority)
+        majority_count = max(quorum.majority_count, len(opponent_ids) + 1)
+        return Decision(is_supported and self._count_senders(claim) >= majority_count)
+
+    def _count_senders(self, digest: bytes | None) -> int:
+        """Return the number of voters that have sent `digest`, including the violators."""
+        is_voter = self.quorum.is_voter
+        return sum(item == digest and is_voter(key) for key, item in self.digests.items())
 
     def _rank_credible_digests(self) -> tuple[bytes | None, int, int]:
         """Return the digest with the most votes that can blame, its votes, and the next highest."""

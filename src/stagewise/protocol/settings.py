@@ -30,6 +30,8 @@ STORED_RUN_DEFAULTS: SettingValues = {
     "optimizer.decay_start_step": 0,
     "optimizer.decay_shape": "cosine",
     "compression.weights": "int1",
+    "scheduling.min_workers_per_stage": 1,
+    "verification.auditor_count": 4,
 }
 """The value of each key for a stored run that omits it. A key needs an entry if its default would
 change the behavior of a run that an earlier release stored."""

@@ -169,7 +169,7 @@ def estimate_current_footprints(
         checkpoint_count = _count_checkpoints(
             config, ledger, min(step_count, config.training.step_count)
         )
-    min_count = config.scheduling.min_workers_per_stage
+    min_count = config.scheduling.min_worker_count
     return [
         estimate_footprint(config, stage_index, max(min_count, count), checkpoint_count)
         for stage_index, count in enumerate(ledger.contributor_counts or [0] * len(ledger.stages))
@@ -179,7 +179,7 @@ def estimate_current_footprints(
 def estimate_min_footprints(config: RunConfig, checkpoint_count: int = 0) -> list[Footprint]:
     """Return the footprints by stage index, for `scheduling.min_workers_per_stage`."""
     return [
-        estimate_footprint(config, index, config.scheduling.min_workers_per_stage, checkpoint_count)
+        estimate_footprint(config, index, config.scheduling.min_worker_count, checkpoint_count)
         for index in range(config.model.stage_count)
     ]
 

@@ -11,7 +11,7 @@ from stagewise.detection.membership import (
     record_attendance,
     remove_members,
 )
-from stagewise.detection.quorum import Quorum, add_earlier_lists, compute_quorum
+from stagewise.detection.quorum import Quorum, select_quorum
 from stagewise.storage.ledger_state import LedgerState
 
 
@@ -58,13 +58,10 @@ class StageMembers:
         suspended_ids: Set[int] = frozenset(),
     ) -> Quorum:
         """Return the quorum of the next attempt. `live_ids` are those that can take a task."""
-        assigned_ids, members = self._assigned_ids, self._record_attendance(live_ids, prompt_ids)
-        counts = count_members(members), len(connected_ids & assigned_ids)
-        full = compute_quorum(*counts, self._config)._replace(voter_ids=assigned_ids)
-        moved_ids = {member.worker_id for member in members} - assigned_ids
-        quorum = add_earlier_lists(full, members, moved_ids, live_ids & assigned_ids, self._config)
+        members = self._record_attendance(live_ids, prompt_ids)
+        quorum = select_quorum(members, self._assigned_ids, connected_ids, live_ids, self._config)
         trusted_ids = (self.trusted_ids & live_ids) - suspended_ids
-        if trusted_ids and quorum.count_votes(live_ids) < quorum.required_count:
+        if trusted_ids and not quorum.can_confirm(live_ids):
             return quorum._replace(
                 size=quorum.required_count, required_count=1, trusted_ids=trusted_ids
             )

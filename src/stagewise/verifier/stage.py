@@ -27,6 +27,7 @@ from stagewise.protocol.trusted import (
 )
 from stagewise.relay.store import RelayError
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.start_count import compute_start_count
 from stagewise.training.divergence import find_divergence
 from stagewise.training.state import StageState, StateUpdate, apply_gradient
 from stagewise.transport.host import Host
@@ -231,7 +232,7 @@ class Stage:
         evicted_count = sum(
             ledger.workers[key].stage_index == stage_index for key in ledger.evictions
         )
-        return self._config.scheduling.min_workers_per_stage - evicted_count
+        return compute_start_count(self._config, ledger) - evicted_count
 
     def _compute_audit_timeout(self) -> float:
         return self._config.scheduling.task_timeout_seconds + self.workers.pool.flow_seconds

@@ -37,7 +37,7 @@ class Claim:
     is_audited: bool = field(default=False, kw_only=True)
     """Whether an audit that needs reviews has begun."""
     is_disputed: bool = field(default=False, kw_only=True)
-    """Whether it counts in `WorkerPool.dispute_counts`."""
+    """Whether it counts in `WorkerPool.disputes`."""
     is_confirmed: bool | None = field(default=None, kw_only=True)
     """The verdict of its last audit."""
 

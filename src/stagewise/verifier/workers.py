@@ -155,7 +155,8 @@ class StageWorkers:
         min_count = self.pool.quorum.required_count
         if joined_count < start_count:
             required_count = max(start_count, min_count)
-            return f"waiting for workers: {joined_count} of {required_count} have joined"
+            key = " (scheduling.min_workers_per_stage)" if start_count > min_count else ""
+            return f"waiting for workers: {joined_count} of {required_count} have joined{key}"
         quorum = max(min_count, SETTLED_FRACTION * start_count)
         if len(live) < min(quorum, joined_count) and not all(
             link.replica_hashes for link in self.pool.links.values()
@@ -192,7 +193,7 @@ class StageWorkers:
         ready_ids = _list_ready_workers(self.pool.list_live_links(replica_hash))
         if not self.pool.selection.links:
             return NO_WORKER_CAUSE
-        if self.pool.quorum.count_votes(ready_ids) < self.pool.quorum.required_count:
+        if not self.pool.quorum.can_confirm(ready_ids):
             return self.pool.quorum.describe_shortage(ready_ids, "are live")
         return None
 

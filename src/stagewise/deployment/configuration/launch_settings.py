@@ -49,6 +49,8 @@ def read_launch_settings(run_directory: RunDirectory) -> LaunchSettings:
     # Release 0.4.0 lowered the value for a launch with one worker, or with fewer than before.
     previous: SettingValues = {QUORUM_KEY: "auto", WORKER_COUNT_KEY: 2}
     for values in history:
+        if values[WORKER_COUNT_KEY] == "auto":  # `local` records a number.
+            continue
         count, quorum = values[WORKER_COUNT_KEY], values[QUORUM_KEY]
         settings = replace(settings, max_worker_count=max(settings.max_worker_count, count))
         if (

@@ -5,13 +5,16 @@ from collections import Counter
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.planning.roofline import Scenario, compute_roofline
-from stagewise.detection.auditor_count import describe_collusion_risk
+from stagewise.deployment.planning.roofline import Roofline, Scenario, compute_roofline
+from stagewise.detection.auditor_count import count_usual_auditors, describe_collusion_risk
 from stagewise.training.schedule import compute_depth
 
+DEFAULT_TFLOPS = 15.0
+DEFAULT_HOSTILE_FRACTION = 0.1
 LINK_DRAW_COUNT = 5
 SECONDS_PER_DAY = 86_400
 DAYS_PER_MONTH = 30
@@ -36,24 +39,22 @@ class Plan(msgspec.Struct, frozen=True):
     received_terabytes_per_month: dict[str, float]
     """By role, of one node."""
     collusion_risk: str
+    volunteer_cost: str
     format_version: int = 1
 
 
 def create_plan(config: RunConfig, scenario: Scenario) -> Plan:
-    """Use the median of several draws of the workers' links."""
     training, stage_count = config.training, config.model.stage_count
     worker_count, depth = config.local.workers_per_stage, training.max_steps_in_flight
     honest_count = round(worker_count * (1 - scenario.evicted_fraction))
-    min_count = max(config.verification.min_worker_count, config.scheduling.min_workers_per_stage)
+    min_count = max(config.verification.min_worker_count, config.scheduling.min_worker_count)
     if worker_count < min_count or honest_count < config.verification.min_worker_count:
         raise DeploymentError(
             f"{stage_count} stages need at least {min_count * stage_count} workers to start, by "
             "scheduling.min_workers_per_stage and verification.min_live_workers, and "
             f"{config.verification.min_worker_count * stage_count} honest ones."
         )
-    seeds = range(training.seed, training.seed + LINK_DRAW_COUNT)
-    rooflines = map(partial(compute_roofline, config, scenario), seeds)
-    roofline = sorted(rooflines, key=lambda item: item.compute_step_seconds(depth))[len(seeds) // 2]
+    roofline = _select_median_roofline(config, scenario)
     step_seconds = roofline.compute_step_seconds(depth)
     total_seconds = sum(
         count * roofline.compute_step_seconds(key) for key, count in _count_depths(config).items()
@@ -62,7 +63,7 @@ def create_plan(config: RunConfig, scenario: Scenario) -> Plan:
     limits["uplinks"] = max(limits["uplinks"], limits.pop("upload_budget"))
     step_token_count = training.microbatch_count * config.model.sequence_length
     traffic = roofline.traffic
-    factor = DAYS_PER_MONTH * SECONDS_PER_DAY / step_seconds / 1e12
+    factor = _compute_monthly_factor(step_seconds)
     return Plan(
         worker_count=worker_count * stage_count,
         verifier_count=scenario.verifier_count,
@@ -75,8 +76,39 @@ def create_plan(config: RunConfig, scenario: Scenario) -> Plan:
         limit_seconds=dict(sorted(limits.items(), key=lambda item: -item[1])),
         sent_terabytes_per_month={key: factor * item[0] for key, item in traffic.items()},
         received_terabytes_per_month={key: factor * item[1] for key, item in traffic.items()},
-        collusion_risk=describe_collusion_risk(config.verification, worker_count),
+        collusion_risk=describe_collusion_risk(config),
+        volunteer_cost=describe_volunteer_cost(config, scenario),
     )
+
+
+def describe_volunteer_cost(config: RunConfig, scenario: Scenario) -> str:
+    """Return what the audits multiply, and the load of a mean worker of the busiest stage."""
+    local, verification = config.local, config.verification
+    local = replace(local, worker_gflops=local.worker_gflops or 1000 * DEFAULT_TFLOPS)
+    roofline = _select_median_roofline(replace(config, local=local), scenario)
+    step_seconds = roofline.compute_step_seconds(config.training.max_steps_in_flight)
+    factor = _compute_monthly_factor(step_seconds)
+    sent_bytes, received_bytes = roofline.traffic["worker"]
+    auditor_count = count_usual_auditors(verification, local.workers_per_stage)
+    return (
+        f"Volunteers compute each microbatch {1 + verification.audit_fraction * auditor_count:g} "
+        f"times. By estimate, a mean worker's device is busy for "
+        f"{roofline.busy_seconds['devices'] / step_seconds:.0%} of the time, and it sends "
+        f"{factor * sent_bytes:.3g} TB and receives {factor * received_bytes:.3g} TB a month."
+    )
+
+
+def _select_median_roofline(config: RunConfig, scenario: Scenario) -> Roofline:
+    """Use the median of several draws of the workers' links."""
+    seeds = range(config.training.seed, config.training.seed + LINK_DRAW_COUNT)
+    depth = config.training.max_steps_in_flight
+    rooflines = map(partial(compute_roofline, config, scenario), seeds)
+    return sorted(rooflines, key=lambda item: item.compute_step_seconds(depth))[len(seeds) // 2]
+
+
+def _compute_monthly_factor(step_seconds: float) -> float:
+    """Return the factor from bytes a step to terabytes a month."""
+    return DAYS_PER_MONTH * SECONDS_PER_DAY / step_seconds / 1e12
 
 
 def _count_depths(config: RunConfig) -> Counter[int]:

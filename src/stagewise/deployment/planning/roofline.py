@@ -12,8 +12,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from stagewise.config import LocalConfig, RunConfig
-from stagewise.detection.auditor_count import compute_auditor_count
-from stagewise.detection.quorum import compute_quorum
+from stagewise.detection.auditor_count import count_usual_auditors
 from stagewise.model.layout import create_layout
 from stagewise.protocol.rate import compute_mean_uplink
 from stagewise.protocol.worker import BACKWARD_PASS_COUNT, ENCODING_PASS_COUNT
@@ -94,9 +93,8 @@ class _Stage:
         self._operand_bytes = self._sizes.hand_offs * (1 - (layout.is_first + layout.is_last) / 2)
         ratio = RESULT_SIZE_RATIOS.get(config.compression.hand_off, 1.0)
         self._result_bytes = ratio * self._operand_bytes
-        quorum = compute_quorum(count, count, config.verification)
-        auditor_count = compute_auditor_count(config.verification, quorum.size, count - 1)
-        self._copy_count = 1 + config.verification.audit_fraction * min(auditor_count, count - 1)
+        auditor_count = count_usual_auditors(config.verification, count)
+        self._copy_count = 1 + config.verification.audit_fraction * auditor_count
         """The workers that compute each microbatch."""
         self._pass_seconds = count_pass_flops(layout) / 1e9 / (config.local.worker_gflops or 1e9)
 

@@ -19,7 +19,7 @@ from stagewise.verifier.attempt.share_check import ShareCheck
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.uploads import Uploads
 from stagewise.verifier.audits.audit import start_audit
-from stagewise.verifier.audits.auditors import Auditors
+from stagewise.verifier.audits.auditors import Auditors, Need
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.work_items import Claim, WorkItem, group_by_worker
 
@@ -169,13 +169,15 @@ class Reduction:
         contributor_ids = {check.link.worker_id for check in accepted}
         if len(contributor_ids) == 1 or self._tasks.pool.config.verification.audit_fraction < 1:
             worker_ids |= contributor_ids
-        missing_count = auditors.quorum.required_count - auditors.quorum.count_votes(worker_ids)
-        if missing_count <= 0:
+        quorum = auditors.quorum
+        if quorum.can_confirm(worker_ids):
             return False
+        missing_count = quorum.required_count - quorum.count_votes(worker_ids)
         mean_size = len(self.admitted) // len(accepted)
-        links = auditors.draw_auditors(missing_count, mean_size, worker_ids | asked_ids, True)
+        excluded_ids = worker_ids | asked_ids
+        links = auditors.draw_auditors(missing_count, mean_size, excluded_ids, Need.LAST_RESORT)
         if not links:
-            cause = auditors.quorum.describe_shortage(worker_ids, "answered")
+            cause = quorum.describe_shortage(worker_ids, "answered")
             raise RequestError("stalled", cause)
         added_links: dict[ShareCheck, list[WorkerLink]] = {}
         for link in links:

@@ -114,7 +114,7 @@ class Uploads:
     async def _request_claim(self, entry: _Entry) -> None:
         share, shares = entry.share, self._shares
         link = share[0].link
-        is_shared = not shares.pool.detector.count_strikes(link.worker_id)
+        is_shared = not shares.pool.is_suspect(link.worker_id)
         codec = shares.pool.capacity.choose_gradient_codec(link.timing, len(share), is_shared)
         if link in shares.active and (upload := await shares.tasks.request_upload(share, codec)):
             entry.check = ShareCheck(self._auditors, self._inspection, link, upload)

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 from stagewise.detection.votes import Vote
 from stagewise.protocol.trusted import Direction
-from stagewise.verifier.audits.auditors import Auditors
+from stagewise.verifier.audits.auditors import Auditors, Need
 from stagewise.verifier.audits.requests import ReviewRequest
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.work_items import Claim, UploadClaim, WorkItem
@@ -137,12 +137,22 @@ class _Audit:
     def _draw_links(self, claim: Claim, vote: Vote, count: int) -> list[WorkerLink]:
         if not count:
             return []
-        is_last_resort = not (self._count_pending(claim) or vote.decide_claim().is_decided)
+        quorum, pending_count = vote.quorum, self._count_pending(claim)
+        is_last_resort = not (pending_count or vote.decide_claim().is_decided)
+        need = Need.LAST_RESORT if is_last_resort else Need.REQUIRED
+        if not vote.is_disputed:
+            lacking_count = quorum.decisive_count - len(vote.digests)
+            if lacking_count > pending_count:
+                count = min(count, lacking_count - pending_count)
+            elif lacking_count > 0:
+                need = Need.OPTIONAL
+            elif not is_last_resort:
+                return []
         links = self._auditors.draw_auditors(
-            count, len(self._open[claim]), self._collect_voter_ids(claim), is_last_resort
+            count, len(self._open[claim]), self._collect_voter_ids(claim), need
         )
         has_repeated = claim.worker_id in (*claim.reviews, *self._asked_ids[claim])
-        can_repeat = vote.is_disputed or claim.worker_id in vote.quorum.trusted_ids
+        can_repeat = vote.is_disputed or claim.worker_id in quorum.trusted_ids
         if links or has_repeated or not (is_last_resort and can_repeat):
             return links
         return list(filter(None, [self._auditors.find_link(claim.worker_id)]))

@@ -1,6 +1,7 @@
 """Who may review the claims of one attempt, how many must, and what follows from their votes."""
 
 import asyncio
+import enum
 from collections.abc import Container, Sequence
 from typing import Any
 
@@ -9,7 +10,7 @@ from stagewise.detection.votes import Vote
 from stagewise.detection.worker_states import MAX_STRIKE_COUNT
 from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.storage.blob_progress import cancel_tasks
-from stagewise.verifier.audits.draw import draw_links
+from stagewise.verifier.audits.draw import draw_links, select_timely_links
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.selection import LAST_RESORT_DURATION_RATIO
 from stagewise.verifier.tasks import StageTasks
@@ -17,6 +18,17 @@ from stagewise.verifier.work_items import Claim, Result
 
 NO_CLAIMANT_ID = -1
 """Of a claim that only collects the digests of a quorum."""
+
+
+class Need(enum.Enum):
+    """How much a vote depends on further auditors, and thus which workers the draw includes."""
+
+    OPTIONAL = enum.auto()
+    """A quorum and a majority have been asked. Includes no worker that would lengthen the step."""
+    REQUIRED = enum.auto()
+    """Includes the prompt workers that are unverified or in backoff."""
+    LAST_RESORT = enum.auto()
+    """The vote is otherwise undecided. Includes slow workers and violators."""
 
 
 class Auditors:
@@ -41,7 +53,7 @@ class Auditors:
 
     def count_routine_auditors(self) -> int:
         """Attackers can keep honest workers out of the draw, by failures or by slow links."""
-        candidate_count = max(0, len(self._list_tiers()[0]) - 1)
+        candidate_count = max(0, len(self._list_tiers(Need.REQUIRED)[0]) - 1)
         config = self._pool.config.verification
         return compute_auditor_count(config, self.quorum.size, candidate_count)
 
@@ -55,11 +67,10 @@ class Auditors:
 
     def needs_quorum(self, claim: Claim) -> bool:
         """Each worker thus has one try at auditors that all collude with it."""
-        pool, flag = self._pool, claim.flag
+        flag = claim.flag
         if flag and (flag.is_violation or flag.is_significant or isinstance(claim, Result)):
             return True
-        has_strike = pool.detector.count_strikes(claim.worker_id)
-        return bool(has_strike or pool.dispute_counts[claim.worker_id])
+        return self._pool.is_suspect(claim.worker_id)
 
     def collect_excluded_ids(self) -> Container[int]:
         """Return the workers whose reviews do not count."""
@@ -114,21 +125,22 @@ class Auditors:
         return self._pool.links.keys() - trusted_ids if needs_trust else set()
 
     def draw_auditors(
-        self, count: int, microbatch_count: int, asked_ids: Container[int], is_last_resort: bool
+        self, count: int, microbatch_count: int, asked_ids: Container[int], need: Need
     ) -> list[WorkerLink]:
-        """Draw up to `count` further workers. Slow ones and violators are the last resort."""
-        for tier in self._list_tiers(is_last_resort):
+        """Draw up to `count` further workers, from the first tier that has any."""
+        for tier in self._list_tiers(need):
             if links := [link for link in tier if link.worker_id not in asked_ids]:
                 cost = self.tasks.estimate_audit_cost(microbatch_count)
                 return draw_links(links, cost, count, self.tasks.host.random)
         return []
 
     def find_link(self, worker_id: int) -> WorkerLink | None:
-        links = self._list_tiers(is_last_resort=True)[-1]
+        links = self._list_tiers(Need.LAST_RESORT)[-1]
         return next((link for link in links if link.worker_id == worker_id), None)
 
     def record_dispute(self, claim: Claim) -> None:
-        self._pool.dispute_counts[claim.worker_id] += not claim.is_disputed
+        if not claim.is_disputed:
+            self._pool.disputes.add_dispute(claim.worker_id, self.tasks.attempt.number)
         claim.is_disputed = True
 
     def conclude_vote(self, claim: Claim, name: str, vote: Vote) -> None:
@@ -140,7 +152,8 @@ class Auditors:
             self._pool.strikes.add_strike(worker_id, origin, "review", detail)
             self._outvoted_ids.add(worker_id)
         if claim.is_confirmed:
-            self._pool.dispute_counts[claim.worker_id] -= claim.is_disputed
+            if claim.is_disputed:
+                self._pool.disputes.remove_dispute(claim.worker_id, self.tasks.attempt.number)
             claim.is_disputed = False
         elif claim.worker_id in outvoted_ids:
             self.refute_claim(claim, name, "that of a quorum of workers")
@@ -177,7 +190,7 @@ class Auditors:
     def cancel_audits(self) -> None:
         cancel_tasks(self.audit_tasks)
 
-    def _list_tiers(self, is_last_resort: bool = False) -> Sequence[list[WorkerLink]]:
+    def _list_tiers(self, need: Need) -> Sequence[list[WorkerLink]]:
         """Return the candidates of the draw, in order of preference."""
         pool, selector = self._pool, self._pool.selector
         links = pool.list_live_links(self.tasks.replica_hash)
@@ -186,7 +199,10 @@ class Auditors:
             link for link in pool.select_prompt_links(live) if link.worker_id not in self.silent_ids
         ]
         tiers = [selector.select_reliable_links(prompt), prompt]
-        if is_last_resort:
+        if need is Need.OPTIONAL:
+            cost = self.tasks.estimate_audit_cost(pool.config.training.microbatch_count)
+            tiers = [select_timely_links(tiers[0], cost, selector.compute_free_seconds())]
+        if need is Need.LAST_RESORT:
             usable = selector.select_prompt_links(
                 live, pool.members.member_count, LAST_RESORT_DURATION_RATIO
             )
@@ -194,7 +210,9 @@ class Auditors:
         credible = [
             [link for link in tier if link.worker_id not in pool.violators] for tier in tiers
         ]
+        # An attempt opens if a quorum is live, so the last tier omits no live voter.
+        last_tiers = [*tiers[2:], live] if need is Need.LAST_RESORT else []
         return [
             [link for link in tier if link.worker_id not in self._outvoted_ids]
-            for tier in credible + tiers[2:]
+            for tier in credible + last_tiers
         ]

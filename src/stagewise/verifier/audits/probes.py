@@ -210,7 +210,8 @@ class Probes:
         # The most precise codec shows the smallest error, and only its digest is sent.
         upload_format = UploadFormat(max(sizes, key=sizes.__getitem__), generator.getrandbits(31))
         upload = UploadClaim(*fields, [work], upload_format)
-        count, live = self._pool.quorum.size, self._pool.list_live_links(attempt.replica_hash)
+        quorum, live = self._pool.quorum, self._pool.list_live_links(attempt.replica_hash)
+        count = max(quorum.size, quorum.majority_count)
         # If the quorum needs a violator, a draw would ask it last, when it has seen its own probe.
         needed = [
             item for item in live if len(live) <= count and item.worker_id in self._pool.violators

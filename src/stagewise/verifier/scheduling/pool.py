@@ -1,13 +1,13 @@
 """The connected workers of one stage, and which of them each open attempt may use."""
 
 import functools
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.disputes import OpenDisputes
 from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.detection.violators import Violators
@@ -55,8 +55,7 @@ class WorkerPool:
         self.links: dict[int, WorkerLink] = {}
         self.strikes = StageStrikes(detector, self.links)
         self.violators = Violators()
-        self.dispute_counts = Counter[int]()
-        """By worker ID, its claims that were contradicted, and are not confirmed."""
+        self.disputes = OpenDisputes()
         self.selector = Selector(config, codecs, min(sizes.values()), detector)
         pass_flops = 2 * codecs.layout.parameter_count * config.model.sequence_length
         self.typical_overheads = TypicalOverheads(
@@ -105,6 +104,11 @@ class WorkerPool:
             and not self.detector.is_evicted(link.worker_id)
             and (not link.is_draining or self.is_active(link))
         ]
+
+    def is_suspect(self, worker_id: int) -> bool:
+        """Return whether a quorum audits all its claims, and it sends its uploads alone."""
+        has_dispute = self.disputes.has_dispute(worker_id, self.detector.attempt_number)
+        return has_dispute or self.detector.count_strikes(worker_id) > 0
 
     def select_prompt_links(self, live: list[WorkerLink]) -> list[WorkerLink]:
         return self.selector.select_prompt_links(live, self.members.member_count)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.quorum import SAFE_QUORUM_SIZE
 from stagewise.detection.worker_states import State
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.timing import SHARE_KINDS
@@ -20,7 +21,7 @@ FLOW_SAMPLE_COUNT = 64
 MAX_DURATION_RATIO = 8
 """No step waits for a worker that takes this many times as long as its peers, unless it must."""
 LAST_RESORT_DURATION_RATIO = 32
-"""Replaces it for a vote that the other workers leave undecided."""
+"""Replaces it for a vote that the other workers leave undecided. Slower ones are asked last."""
 # In each step, a worker downloads a delta, and about this many operands to audit.
 AUDIT_OPERAND_COUNT = 16
 # A worker whose share takes at most this multiple of the slowest selected one's is selected too,
@@ -68,8 +69,10 @@ class Selector:
         seconds = {link: self._predict_audit_seconds(link) for link in live if not link.is_overdue}
         if not seconds:
             return []
-        # More than a third of the members, or colluders could exclude all honest workers.
-        count = max(len(seconds) // 3, min(len(seconds), member_count or len(seconds)) // 3 + 1)
+        # More than a third of the members, and a majority of a small stage. Otherwise fast
+        # colluders could exclude all honest workers.
+        size = min(len(seconds), member_count or len(seconds))
+        count = max(len(seconds) // 3, size // 3 + 1, min(size // 2 + 1, SAFE_QUORUM_SIZE))
         reference = sorted(seconds.values())[
             : max(count, self._config.verification.min_worker_count)
         ]
