@@ -33,7 +33,7 @@ We took the verifier's uplink for the limit. It is the downlink, as [measured be
 ## Blame
 
 A worker is late after 0.3 s, and a relay is lost only after 2 s. The scenario `relay-loss` fails if any worker gets a failure
-while only relays have faults. Its network delays are a tenth of the usual ones, whose outliers make workers late without a fault.
+while only relays have faults. Its delays are the usual ones without their outliers, which make workers late without a fault. Up to 0.6.0 they were a tenth as long.
 
 The first design asked the relays, before each failure, to ping their workers and to finish their fetches.
 
@@ -58,7 +58,7 @@ The first two together left 2 of 32 seeds, with three faults and partitions from
 With relayed deltas and a check for downloads, 24 of 24 pass, as do 24 of 24 of the scenario `relays`.
 
 One seed in 32 also exceeded the simulator's tolerance against autograd, by 0.056 to 0.067 against 0.05, near step 38. Earlier repetitions without
-relays failed likewise. The tolerance was set on short runs, so this scenario has a tenth of the learning rate.
+relays failed likewise. The tolerance was set on short runs, so this scenario got a tenth of the learning rate. The cause was [the head's rounding](restored-checks.md#gradients-against-autograd), and the rate is restored.
 
 A relay that reaches only some of its workers is not excused: that looks like their own links, as it does for a verifier.
 

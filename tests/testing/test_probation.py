@@ -182,22 +182,27 @@ def test_p4_attacker_that_delays_its_probes_is_evicted_in_time(monkeypatch):
 
 
 DECLARED_SHARE_LIMIT = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="it alters no result of a share of one"
+    strict=True, raises=AssertionError, reason="it alters no result of a share of one"
 )
 
 
 @pytest.mark.parametrize(
-    "max_share_size", [64, pytest.param(1, marks=DECLARED_SHARE_LIMIT, id="declared_share_limit")]
+    ("max_share_size", "seed_count"),
+    [(64, 1), pytest.param(1, 12, marks=DECLARED_SHARE_LIMIT, id="declared_share_limit")],
 )
-def test_p4_late_worker_that_zeroes_half_of_a_share_is_evicted(monkeypatch, max_share_size):
+def test_p4_late_worker_that_zeroes_half_of_a_share_is_evicted(
+    monkeypatch, max_share_size, seed_count
+):
     def declare_limit(link, attempt_number):
         if link.known_strike_count:
             link.max_share_size = max_share_size
 
     observe_probes(monkeypatch, declare_limit)
     overrides = ("local.workers_per_stage=5", "training.microbatch_count=48")
-    result = run_probe_aware_attack(monkeypatch, "PartialZeros,seconds=2.0", *overrides)
-    assert_evicted_without_damage(result)
+    for seed in range(seed_count):
+        arguments = ("PartialZeros,seconds=2.0", *overrides, f"training.seed={seed}")
+        with monkeypatch.context() as patch:
+            assert_evicted_without_damage(run_probe_aware_attack(patch, *arguments))
 
 
 @pytest.mark.parametrize("probe_count", [1, 2])
@@ -225,10 +230,10 @@ def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="its task errors replace the tests")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its task errors replace the tests")
 def test_p4_worker_that_fails_a_task_after_each_probe_is_evicted(monkeypatch):
     """P4 bounds the maximum over all attackers, so every seed must pass."""
-    for seed in range(4):
+    for seed in range(12):
         arguments = ("ZerosAndRepeatedTaskErrors", f"training.seed={seed}")
         with monkeypatch.context() as patch:
             result = run_probe_aware_attack(patch, *arguments, attempt_limit=24)

@@ -6,9 +6,11 @@ A corrupted tensor, a partly applied microbatch or a wrong divisor all change th
 
 import math
 from collections.abc import Sequence
+from unittest import mock
 
 import torch
 from torch import Tensor
+from torch.nn import functional
 
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.data.sampler import Sampler
@@ -25,11 +27,11 @@ from stagewise.training.state import StageState, create_initial_state
 _TOLERANCE = 1e-4
 # Both optimizers normalize the gradient, which amplifies rounding in its small components.
 _WEIGHT_TOLERANCE = 1e-2
-_AUTOGRAD_TOLERANCE = 1e-3
-"""For each parameter. From `_MIN_TRAINED_VERSION` on, it grows with the sensitivity to rounding."""
+_INITIAL_AUTOGRAD_TOLERANCE, _TRAINED_AUTOGRAD_TOLERANCE = 1e-3, 5e-3
+"""For each parameter. The latter applies from `_MIN_TRAINED_VERSION` on, and is a lower bound."""
 _MIN_TRAINED_VERSION = 4
-_WEIGHT_NOISE, _NOISE_SAMPLE_COUNT, _SENSITIVITY_FACTOR = 2**-14, 8, 20
-"""The noise is about the rounding of a product's operands. See journal/restored-checks.md."""
+_OPERAND_NOISE, _NOISE_SAMPLE_COUNT, _SENSITIVITY_FACTOR = 2**-15, 8, 20
+"""The noise is relative to a row's peak, like the rounding. See journal/restored-checks.md."""
 
 
 def compute_exact_gradients(
@@ -57,7 +59,7 @@ def find_gradient_error(
     """Describe a parameter whose sum in `gradients` differs from that of float64 autograd.
 
     A few trained weights and samples amplify any rounding a thousandfold. The limit then follows
-    the change of autograd's own gradient when the weights have noise.
+    the change of autograd's own gradient when the matrix products have noise.
     """
     expected = _compute_autograd_gradients(model, replicas, samples)
 
@@ -69,15 +71,21 @@ def find_gradient_error(
                 errors[name] = (values[name].double().dist(item) / item.norm()).item()
         return errors
 
-    errors, generator = measure_errors(gradients), torch.Generator().manual_seed(0)
-    names = [name for name, error in errors.items() if not error <= _AUTOGRAD_TOLERANCE]
-    for _ in range(_NOISE_SAMPLE_COUNT if version >= _MIN_TRAINED_VERSION else 0):
+    def run_noisy_linear(inputs: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
+        return add_noise(run_linear(add_noise(inputs), add_noise(weight), bias))
+
+    def add_noise(rows: Tensor) -> Tensor:
+        noise = torch.randn(rows.shape, generator=generator)
+        return rows + _OPERAND_NOISE * rows.detach().abs().amax(-1, keepdim=True) * noise
+
+    run_linear, generator = functional.linear, torch.Generator().manual_seed(0)
+    errors, is_trained = measure_errors(gradients), version >= _MIN_TRAINED_VERSION
+    tolerance = _TRAINED_AUTOGRAD_TOLERANCE if is_trained else _INITIAL_AUTOGRAD_TOLERANCE
+    names = [name for name, error in errors.items() if not error <= tolerance]
+    for _ in range(_NOISE_SAMPLE_COUNT if is_trained else 0):
         if names:
-            noisy = [
-                torch.normal(flat, _WEIGHT_NOISE * flat.abs(), generator=generator)
-                for flat in replicas
-            ]
-            changes = measure_errors(_compute_autograd_gradients(model, noisy, samples))
+            with mock.patch.object(functional, "linear", run_noisy_linear):
+                changes = measure_errors(_compute_autograd_gradients(model, replicas, samples))
             names = [key for key in names if not errors[key] <= _SENSITIVITY_FACTOR * changes[key]]
     if not names:
         return None
