@@ -273,6 +273,16 @@ def test_init_warns_of_near_duplicates(tmp_path, has_duplicates):
     assert ("has near-duplicates" in warnings) == has_duplicates
 
 
+@pytest.mark.parametrize("sample_count", [32, 50])
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_few_held_out_samples_follow_the_weights_in_any_order(tmp_path, is_reversed, sample_count):
+    small = [(write_corpus(tmp_path, create_documents(seed, 20)), 2) for seed in range(15)]
+    large = write_corpus(tmp_path, [document + 1000 for document in OLD]), 70
+    sampler = Sampler(create_config(*[*small, large][:: -1 if is_reversed else 1]))
+    large_count = (sampler.get_validation_samples(sample_count)[:, 0] > 1000).sum()
+    assert large_count == pytest.approx(0.7 * sample_count, abs=1)
+
+
 def test_documents_with_a_common_prefix_are_split_independently(tmp_path):
     rows = (json.dumps({"text": "You are helpful. " * 80 + str(index)}) for index in range(1000))
     (path := tmp_path / "a.jsonl").write_text("\n".join(rows))

@@ -9,9 +9,13 @@ import itertools
 from collections.abc import Sequence
 from fractions import Fraction
 
+import numpy as np
+
 MAX_CHAIN_LENGTH = 32
 """A range of at most this many sources splits off its first source, and a longer one is halved.
 The shape of the tree defines the order of samples, so a change would reorder a resumed run."""
+POINT_OFFSET = 0.6180339887
+"""Keeps the points of `spread_samples` off the bounds that round weights give."""
 
 
 class Mixture:
@@ -49,6 +53,21 @@ class Mixture:
         left_count = sample_count * (sums[middle] - sums[start]) // (sums[stop] - sums[start])
         left = self.count_samples(left_count, start, middle)
         return left + self.count_samples(sample_count - left_count, middle, stop)
+
+
+def spread_samples(weights: Sequence[float], sample_count: int) -> np.ndarray:
+    """Returns the source index of each of a few samples, whatever the order of `weights`.
+
+    `Mixture` rounds down at each level, so its first samples favor the last sources. This is a
+    systematic sample instead: evenly spaced points, over the sources in the order of their weights.
+    The points of a van der Corput sequence are evenly spaced in each prefix of a power of 2.
+    """
+    order = np.argsort(weights, kind="stable")
+    bounds = np.cumsum(np.take(weights, order))
+    points, indices = np.full(sample_count, POINT_OFFSET), np.arange(sample_count)
+    for bit_index in range(sample_count.bit_length()):
+        points += (indices >> bit_index & 1) / (2 << bit_index)
+    return order[bounds[:-1].searchsorted(points % 1 * bounds[-1])]
 
 
 def _split_range(start: int, stop: int) -> int:

@@ -8,6 +8,7 @@ Consecutive windows share one token or begin at a conversation, so each token co
 in a pass. No training window touches the held-out part.
 """
 
+import itertools
 from collections.abc import Sequence
 
 import numpy as np
@@ -18,7 +19,7 @@ from stagewise.data.contamination import find_clean_keys
 from stagewise.data.errors import NoHeldOutDataError
 from stagewise.data.fingerprint import compute_data_version
 from stagewise.data.history import extend_periods, list_trained_mixtures
-from stagewise.data.mixture import Mixture
+from stagewise.data.mixture import Mixture, spread_samples
 from stagewise.data.periods import MixtureHistory
 from stagewise.data.permutation import permute_indices
 from stagewise.data.source_splitter import create_splitters
@@ -117,15 +118,18 @@ class Sampler:
             default = "there is no held-out data, because data.validation_fraction = 0"
             raise NoHeldOutDataError("; ".join(self.list_warnings()) or default)
         sources, requests = list(self._held_out.items()), []
-        for number, position in map(self._create_held_out_mixture().locate_sample, range(count)):
+        positions = [itertools.count() for _ in sources]
+        for number in self._spread_held_out_samples(count).tolist():
             source_index, windows = sources[number]
-            pass_index, index = divmod(position, len(windows))
+            pass_index, index = divmod(next(positions[number]), len(windows))
             requests.append((windows, index, f"validation/{source_index}/{pass_index}"))
         return self._read_windows(requests)
 
     def count_validation_samples(self, count: int) -> int:
         """Returns how many of the first `count` held-out samples are not repetitions."""
-        counts = self._create_held_out_mixture().count_samples(count) if self._held_out else []
+        if not self._held_out:
+            return 0
+        counts = np.bincount(self._spread_held_out_samples(count)).tolist()
         return sum(map(min, counts, map(len, self._held_out.values())))
 
     def count_training_samples(self) -> list[int]:
@@ -143,8 +147,13 @@ class Sampler:
             for source, count in zip(self.sources, self.count_training_samples(), strict=True)
         ]
 
-    def _create_held_out_mixture(self) -> Mixture:
-        return Mixture([self.sources[index].weight for index in self._held_out])
+    def _spread_held_out_samples(self, count: int) -> np.ndarray:
+        weights = [self.sources[index].weight for index in self._held_out]
+        summaries = self._periods[-1].summaries
+        if len(weights) == 1 or any(summaries[i].split.is_by_content for i in self._held_out):
+            return spread_samples(weights, count)
+        # The curve of a mixture from release 0.5.0 or earlier continues on the same samples.
+        return np.array([index for index, _ in map(Mixture(weights).locate_sample, range(count))])
 
     def _get_training_windows(self, source_index: int, fraction: float) -> Windows:
         split = replace(self._periods[-1].summaries[source_index].split, fraction=fraction)
