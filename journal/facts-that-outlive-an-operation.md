@@ -35,7 +35,7 @@ A number names the cell's test, below.
 
 A rollback, a removal and a rotation continue one ledger, so a fact survives unless their record changes it. Only two operations copy facts:
 
-- A restore, in `list_carried_records`. It applies each record to a copy of the state, so it cannot write an invalid ledger. `resume` takes its bans from the same two functions.
+- A restore, in `list_carried_records`. It applies each record to a copy of the state, so it cannot write an invalid ledger. The copy takes 4 ms with 480 workers, and 88 ms with 10,000. `resume` takes its bans from the same two functions.
 - A next phase, in `create_inheritance`.
 
 One function for both was rejected. A restore adds the difference between two histories as records, and a phase stores one state in its first record.
@@ -45,7 +45,9 @@ It now completes the directory, and sets aside ledgers that no epoch has followe
 
 ## What a restore cannot carry
 
-- **An eviction or a revocation that no surviving disk has.** Only the evicted worker knows it. The run therefore starts paused, and
+- **An eviction or a revocation that no surviving disk has.** The operator's directory used to get the detector's evictions only with the next `evict` or `revoke`.
+  Now each `status` that shows a new one stores it, at the cost of one download of the state (`test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes`).
+  Of a later one, only the evicted worker knows. The run therefore starts paused, and
   `test_eviction_without_a_surviving_record_outlives_a_restore` is expected to fail.
 - **The files of a step that was pinned and reached after the backup.** The pin applies to the step when it is trained again, if a later ledger or backup survives.
 - **Trust,** on purpose. No source shows that it has every withdrawal, and a trusted worker can commit forgeries.

@@ -25,7 +25,8 @@ Found by two model testers, one of them also in a random sequence of commands.
 | A refused `configure` rewrites the run files | It misses an interrupted command, and an `init` that no `configure` follows. |
 | Only `configure` writes a removal to the bundles | Additions stay ambiguous, because the new verifier needs its bundle first. |
 
-**Cost.** `configure` and `resume` each read the leader's state once more. `init --remove-verifier` without `configure` no longer takes a lost verifier out of a restore:
+**Cost.** `configure` and `resume` each read the leader's state once more: 0.70 to 0.85 s against 0.59 to 0.81 s, and 0.56 to 0.70 s against 0.50 to 0.60 s, in three alternating runs on a tiny deployment and busy cores.
+`init --remove-verifier` without `configure` no longer takes a lost verifier out of a restore:
 give it a new address, restore, and remove it then.
 
 **Tests.** `tests/deployment/test_accepted_members.py`, `test_unconfirmed_removal_applies_only_if_a_leader_could_accept_it` and `test_sole_member_of_a_restored_run_does_not_take_both_copies`.

@@ -15,9 +15,13 @@ from typing import Literal, ParamSpec, TypeVar
 
 from stagewise.data.errors import DataError
 from stagewise.deployment.access import invitations
-from stagewise.deployment.access.exclusions import advise_repetition, store_eviction
+from stagewise.deployment.access.exclusions import (
+    advise_repetition,
+    get_status_and_store_bans,
+    store_eviction,
+)
 from stagewise.deployment.access.expiry import Expiry
-from stagewise.deployment.control import call_leader, get_run_status
+from stagewise.deployment.control import call_leader
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.transfers.object_store import parse_location
@@ -77,7 +81,7 @@ class Run:
     @_wrap_request
     def get_status(self) -> RunStatus:
         """Return what `stagewise status --json` prints."""
-        return get_run_status(self._directory)
+        return get_status_and_store_bans(self._directory)
 
     @_wrap_request
     def create_invitations(
@@ -118,7 +122,7 @@ class Run:
     @_wrap_request
     def list_evictions(self, *, allows_outdated: bool = False) -> list[WorkerStatus]:
         """Return the evicted workers, each with its `evidence`."""
-        status = get_run_status(self._directory)
+        status = get_status_and_store_bans(self._directory)
         if not (status.is_current or allows_outdated):
             raise RunError(
                 "too few trusted nodes answer to rule out later evictions. Start them, or pass "

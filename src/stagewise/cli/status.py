@@ -18,7 +18,7 @@ from stagewise.cli.formatting import (
     print_pending_changes,
 )
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.control import get_run_status
+from stagewise.deployment.access.exclusions import get_status_and_store_bans
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.eviction_text import format_time
 from stagewise.protocol.settings import REVISION_KEY
@@ -37,7 +37,7 @@ DIVERGENCE_REMEDY = (
 @pass_run_directory
 def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> None:
     """Show the progress of a run. If no coordinator leads, read the stored ledgers instead."""
-    status = get_run_status(run_directory)
+    status = get_status_and_store_bans(run_directory)
     if as_json:
         click.echo(msgspec.json.encode(msgspec.structs.asdict(status)))
         return

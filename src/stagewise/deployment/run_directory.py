@@ -9,7 +9,7 @@
     derivation.json     `init --from-run` only: its arguments, for a repetition
     successor.json      present once `init --keep-workers` has ended this run
     invitations/        the IDs of the invitations that each `invite` created
-    exclusions/         the invitations that each `evict` and `revoke` banned, for a restored run
+    exclusions/         the bans that `evict`, `revoke` and `status` have seen, for a restored run
     ledger-position.json  `init` only: the last position of the ledger that a command has seen
     last-history.json   a verifier's bundle only: the latest restore that a command has seen
     members.json        the verifiers that the ledger has accepted, once they have changed

@@ -11,14 +11,21 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
-from stagewise.deployment.control import RefusalError, call_leader, request_leader_state
+from stagewise.deployment.control import (
+    STATUS_TIMEOUT_SECONDS,
+    RefusalError,
+    call_leader,
+    get_run_status,
+    request_leader_state,
+)
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import OPERATOR_CHECK, EvictionDecision, Evidence, Revocation
-from stagewise.protocol.status import EvictWorker, RevokeInvitations
+from stagewise.protocol.status import EvictWorker, RevokeInvitations, RunStatus
 from stagewise.storage.ledger_state import LedgerState
 
 MAX_RECORD_ID_COUNT = 10_000
@@ -33,6 +40,8 @@ class Exclusions(msgspec.Struct, frozen=True):
     """By invitation ID, why its worker was evicted, or None if it was revoked."""
     format_version: Literal[1] = 1
     evicted_keys: frozenset[bytes] = frozenset()
+    worker_ids: frozenset[int] = frozenset()
+    """In the operator's directory, the evictions that `store_exclusions` added with this file."""
 
 
 def get_exclusions(state: LedgerState) -> Exclusions:
@@ -107,17 +116,32 @@ def read_exclusions(path: Path) -> Exclusions:
 
 def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
     """Add the bans of `state` to the operator's directory."""
-    exclusions, (stored, keys, _) = get_exclusions(state), _read_stored_invitations(run_directory)
+    exclusions, (stored, _) = get_exclusions(state), _read_stored_exclusions(run_directory)
     added = {
         key: item
         for key, item in exclusions.invitations.items()
-        if key not in stored or (item and not stored[key])
+        if key not in stored.invitations or (item and not stored.invitations[key])
     }
-    if (added_keys := exclusions.evicted_keys - keys) or added:
+    keys = exclusions.evicted_keys - stored.evicted_keys
+    worker_ids = frozenset(state.evictions) - stored.worker_ids
+    if added or keys or worker_ids:
         path = run_directory.exclusions_directory / f"{secrets.token_hex(12)}.json"
         write_json(
-            path, msgspec.structs.replace(exclusions, invitations=added, evicted_keys=added_keys)
+            path, replace(exclusions, invitations=added, evicted_keys=keys, worker_ids=worker_ids)
         )
+
+
+def get_status_and_store_bans(run_directory: RunDirectory) -> RunStatus:
+    """Keep each reported eviction off the nodes' disks. After an error, the next call does."""
+    status = get_run_status(run_directory)
+    worker_ids = {worker.worker_id for worker in status.workers if worker.state == "evicted"}
+    has_leader = status.is_current and status.leader_unix_time is not None
+    if has_leader and worker_ids and run_directory.bundles_directory.exists():
+        with contextlib.suppress(DeploymentError, OSError):  # The directory may be read-only.
+            if worker_ids - _read_stored_exclusions(run_directory)[0].worker_ids:
+                state = request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS)
+                store_exclusions(run_directory, state)
+    return status
 
 
 @contextlib.contextmanager
@@ -145,7 +169,8 @@ def store_eviction(run_directory: RunDirectory, worker_id: int) -> LedgerState:
 
 def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
     """Apply the stored bans that a restored run lacks. Return (evictions, revocations)."""
-    invitations, keys, errors = _read_stored_invitations(run_directory)
+    stored, errors = _read_stored_exclusions(run_directory)
+    invitations, keys = stored.invitations, set(stored.evicted_keys)
     if (
         not (invitations or errors)
         or not (state := request_leader_state(run_directory)).is_restored
@@ -167,16 +192,19 @@ def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
     return len(decisions), sum(len(item.invitation_ids) for item in revocations)
 
 
-def _read_stored_invitations(
-    run_directory: RunDirectory,
-) -> tuple[dict[str, Evidence | None], set[bytes], list[str]]:
-    """Return the invitations and keys of the intact files, and an error for each other one."""
-    invitations, keys, errors = dict[str, Evidence | None](), set[bytes](), []
+def _read_stored_exclusions(run_directory: RunDirectory) -> tuple[Exclusions, list[str]]:
+    """Return the union of the intact files, and an error for each other one."""
+    invitations, keys, worker_ids = dict[str, Evidence | None](), set[bytes](), set[int]()
+    errors = []
     for path in sorted(run_directory.exclusions_directory.glob("*.json")):
         try:
             exclusions = read_exclusions(path)
             merge_invitations(invitations, exclusions.invitations)
             keys.update(exclusions.evicted_keys)
+            worker_ids.update(exclusions.worker_ids)
         except DeploymentError as error:
             errors.append(str(error))
-    return invitations, keys, errors
+    union = Exclusions(
+        "", "", invitations, evicted_keys=frozenset(keys), worker_ids=frozenset(worker_ids)
+    )
+    return union, errors
