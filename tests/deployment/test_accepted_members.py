@@ -120,3 +120,16 @@ def test_rotation_includes_the_verifier_of_a_refused_removal(
     invoke_command("rotate-credentials", operator.path)
     generations = [operator.get_bundle(name).load_any_credentials().generation for name in NAMES]
     assert generations == [1, 1, 1]
+
+
+def test_coordinator_finds_a_restore_on_the_verifier_of_a_pending_removal(tmp_path):
+    with Machines(tmp_path, 3) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["stages"][0]["backup"])
+        invoke_command("backup", machines.operator, "-o", tmp_path / "backups/monday")
+        invoke_command("init", machines.operator, "--remove-verifier=verifier-0")
+        machines.kill_nodes()
+        machines.copy_bundles()
+        invoke_command("restore", tmp_path / "backups/monday", tmp_path / "verifier-0")
+        machines.start_nodes()
+        invoke_command("resume", machines.operator)

@@ -9,7 +9,7 @@ from typing import Literal
 
 import msgspec
 
-from stagewise.config import ClusterConfig
+from stagewise.config import REMOVED_ADDRESS, ClusterConfig
 from stagewise.deployment.control import (
     STATUS_TIMEOUT_SECONDS,
     NoLeaderError,
@@ -72,6 +72,18 @@ def request_members(run_directory: RunDirectory) -> tuple[str, ...]:
             state = request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS)
             return (*state.verifiers, *read_members(run_directory)[len(state.verifiers) :])
     return read_members(run_directory)
+
+
+def revert_pending_removals(run_directory: RunDirectory, cluster: ClusterConfig) -> ClusterConfig:
+    """Return `cluster` with the address of each member that it has as removed."""
+    if not list_removed_verifiers(cluster.verifiers):
+        return cluster
+    members = dict(enumerate(read_members(run_directory)))
+    verifiers = (
+        members.get(index, address) if address == REMOVED_ADDRESS else address
+        for index, address in enumerate(cluster.verifiers)
+    )
+    return msgspec.structs.replace(cluster, verifiers=tuple(verifiers))
 
 
 def repeat_additions(run_directory: RunDirectory, state: LedgerState) -> tuple[str, ...]:

@@ -8,6 +8,7 @@ from collections.abc import Coroutine
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.node import Coordinator
@@ -16,6 +17,7 @@ from stagewise.deployment.configuration.constraints import check_continuation, c
 from stagewise.deployment.configuration.run_update import check_verifier_addition
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import check_expected_data
+from stagewise.deployment.members import revert_pending_removals
 from stagewise.deployment.nodes.cycle_collector import schedule_cycle_collection
 from stagewise.deployment.nodes.location import SystemLocator, locate_node
 from stagewise.deployment.nodes.node_lock import lock_node_directory
@@ -78,6 +80,8 @@ async def serve_coordinator(
 ) -> None:
     """Run until cancelled."""
     config, credentials = _load_node(run_directory, name)
+    # After a restore, the verifier of a pending removal may have the only ledger.
+    config = replace(config, cluster=revert_pending_removals(run_directory, config.cluster))
     directory = run_directory.get_node_directory(name)
     sampler = open_sampler(run_directory, config)
     check_expected_data(run_directory, name, config, sampler.version)
