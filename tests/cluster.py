@@ -34,6 +34,8 @@ def create_overrides(
         f"model.stage_count={stage_count}",
         f"model.layer_count={stage_count}",
         "model.sequence_length=32",
+        "optimizer.warmup_steps=20",
+        "optimizer.decay_steps=1000",
         f"local.workers_per_stage={workers_per_stage}",
     ]
 

@@ -80,13 +80,15 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     """`muon` applies Muon to the matrices of the layers, and AdamW to the other parameters."""
     learning_rate: PositiveFloat = 5e-3
     """The peak rate. Each step divides its rate by the square root of the steps in flight."""
-    warmup_steps: NonNegativeInt = 20
+    warmup_steps: NonNegativeInt | Literal["auto"] = 20
+    """A new run's default is "auto": 20, or a fifth of a shorter schedule."""
     decay_start_step: NonNegativeInt = 0
     """The rate stays at its peak from the end of the warm-up until this step."""
     decay_shape: Literal["cosine", "linear", "sqrt"] = "cosine"
     """`sqrt` falls with 1 minus the square root of the elapsed fraction of the decay."""
-    decay_steps: PositiveInt = 1000
-    """The step at which the learning rate reaches its final value."""
+    decay_steps: PositiveInt | Literal["auto"] = 1000
+    """The step at which the learning rate reaches its final value. A new run's default is "auto":
+    `restart_steps` if that is set, and otherwise `training.step_count`."""
     final_learning_rate_fraction: Fraction = 0.02
     restart_steps: PositiveInt | None = None
     """If set, the schedule restarts with this period."""
@@ -139,9 +141,9 @@ class DataConfig(Section, frozen=True, kw_only=True):
     sources: tuple[DataSource, ...] = ()
     """Default: the source of the interpreter's standard library, as bytes."""
     validation_fraction: Fraction = 0.02
-    mask_documents: bool = False
-    """A token attends only to its own document. Set it for conversations, whose replies must not
-    depend on others. It is off because pretraining rarely needs it. See journal/chat-data.md."""
+    mask_documents: bool | Literal["auto"] = False
+    """A token attends only to its own document. A new run's default is "auto": only if a source has
+    conversations, whose replies must not depend on others."""
     revision: NonNegativeInt = 0
     """Increase it to change the data of a run that has started. Any other change is refused."""
     reader_version: Literal[1, 2] = 2

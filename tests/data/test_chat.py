@@ -14,6 +14,7 @@ from stagewise.data.errors import DataError
 from stagewise.data.preparation import read_metadata
 from stagewise.data.sampler import Sampler
 from stagewise.data.token_files import open_token_file
+from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.labels import DOCUMENT_START_FLAG, get_token_ids, mark_counted
 from tests.data.corpora import (
     CHAT_TEMPLATE,
@@ -147,6 +148,15 @@ def test_mask_documents_flags_each_first_token_and_changes_the_fingerprint(tmp_p
         assert np.array_equal(labels & DOCUMENT_START_FLAG != 0, is_start)
         assert np.array_equal(mark_counted(labels), ~is_start)
     assert not sampler.version.is_same_data(Sampler(plain).version)
+
+
+def test_new_run_masks_documents_exactly_if_a_source_has_conversations(tmp_path):
+    chat, plain = write_chat_token_file(tmp_path), tmp_path / "plain.bin"
+    write_nanogpt_file(plain, np.random.default_rng(0).integers(300, size=5000))
+    for paths, is_masked in (([chat], True), ([plain], False), ([plain, chat], True)):
+        overrides = [f"data.sources={json.dumps([*map(str, paths)])}", "model.vocabulary_size=300"]
+        samples = Sampler(load_config(overrides=overrides)).get_samples(range(20))
+        assert (samples & DOCUMENT_START_FLAG).any() == is_masked
 
 
 def test_mask_documents_needs_boundaries(tmp_path):

@@ -59,7 +59,6 @@ def trained(tmp_path_factory):
         f"model.checkpoint={root / 'checkpoint'}",
         f"model.sequence_length={SEQUENCE_LENGTH}",
         f"data.sources={json.dumps([f'{root}/data/{name}.bin' for name in ('chat', 'text')])}",
-        "data.mask_documents=true",
     ]
     with start_cluster(root / "run", overrides=overrides, steps=1, stage_count=1) as cluster:
         cluster.wait_until_finished()

@@ -1,7 +1,8 @@
 import pytest
 
 from stagewise.config import OptimizerConfig
-from stagewise.training.schedule import compute_learning_rate
+from stagewise.deployment.configuration.run_file import load_config, read_stored_config
+from stagewise.training.schedule import compute_learning_rate, compute_step_rate
 
 
 @pytest.mark.parametrize(
@@ -41,3 +42,21 @@ def test_rate_is_constant_until_a_late_decay(shape, remaining_fraction):
     )
     rates = [compute_learning_rate(config, step) for step in (4, 10, 500, 800, 850, 1000, 5000)]
     assert rates == pytest.approx([0.5, 1, 1, 1, 0.1 + 0.9 * remaining_fraction, 0.1, 0.1])
+
+
+@pytest.mark.parametrize("preset", [None, "tiny", "home"])
+@pytest.mark.parametrize("step_count", [10, 300, 50_000])
+def test_default_schedule_of_a_new_run_fits_its_step_count(preset, step_count):
+    overrides = [f"training.step_count={step_count}", "training.max_steps_in_flight=1"]
+    config = load_config(preset=preset, overrides=overrides)
+    rates = [compute_step_rate(config, step) for step in range(step_count + 1)]
+    peak_rate = config.optimizer.learning_rate
+    assert rates[min(20, step_count // 5) - 1] == pytest.approx(peak_rate)
+    assert rates[-2] > rates[-1] == pytest.approx(0.02 * peak_rate)
+
+
+def test_stored_run_that_omits_the_keys_keeps_its_schedule_and_masks(tmp_path):
+    (path := tmp_path / "run.toml").write_text("training.step_count = 10")
+    config = load_config(overrides=["training.step_count=20"], base=read_stored_config(path))
+    assert (config.optimizer.warmup_steps, config.optimizer.decay_steps) == (20, 1000)
+    assert config.data.mask_documents is False

@@ -47,7 +47,7 @@ from stagewise.protocol.status import (
     VerifiersAdded,
 )
 from stagewise.storage.settings import assign_revision, identify_settings
-from stagewise.training.schedule import compute_depth, compute_learning_rate
+from stagewise.training.schedule import compute_step_rate
 from stagewise.transport.peers import extend_cluster, list_removed_verifiers, remove_verifiers
 
 
@@ -112,10 +112,7 @@ def _store_config(run_directory: RunDirectory, stored: RunConfig, config: RunCon
 
 
 def _describe_rate_change(old: RunConfig, new: RunConfig, step: int) -> list[str]:
-    old_rate, new_rate = (
-        compute_learning_rate(config.optimizer, step, compute_depth(config.training, step))
-        for config in (old, new)
-    )
+    old_rate, new_rate = (compute_step_rate(config, step) for config in (old, new))
     if old_rate == new_rate:
         return []
     return [f"The learning rate of step {step} changes from {old_rate:.3g} to {new_rate:.3g}."]

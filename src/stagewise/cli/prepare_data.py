@@ -110,7 +110,7 @@ def command(
         f"[[data.sources]]\npath = {json.dumps(str(output_file.resolve()), ensure_ascii=False)}"
     )
     if is_chat:
-        click.echo("\n[data]\nmask_documents = true")
+        click.echo('\n[data]\nmask_documents = "auto"  # The default of a new run.')
 
 
 def _find_input_files(inputs: tuple[str, ...], options: ReadOptions) -> list[Path]:

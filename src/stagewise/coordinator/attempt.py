@@ -160,7 +160,7 @@ class Attempt:
                 typical_uplink=self.plan.typical_uplink,
                 tokens=encode_inputs(samples) if stage_index == self._stage_indices[0] else [],
                 labels=encode_labels(samples, stage_index == last_index)
-                if stage_index == last_index or self._config.data.mask_documents
+                if stage_index == last_index or self._sampler.version.masks_documents
                 else [],
             )
             for stage_index in self._stage_indices

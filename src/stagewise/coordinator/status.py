@@ -25,7 +25,7 @@ from stagewise.protocol.status import (
 from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.machines import group_by_machine
-from stagewise.training.schedule import compute_depth, compute_learning_rate
+from stagewise.training.schedule import compute_step_rate
 
 
 def create_run_status(
@@ -83,9 +83,7 @@ def create_run_status(
         retains_initial_step=ledger.retains_initial_step,
         discarded_step_count=ledger.discarded_step_count,
         warnings=warnings,
-        learning_rate=compute_learning_rate(
-            config.optimizer, step, compute_depth(config.training, step)
-        ),
+        learning_rate=compute_step_rate(config, step),
         step_seconds=step_seconds,
         bottleneck=find_bottleneck(stages, step_seconds) if run_state == "training" else None,
         validations=tuple(ledger.validations),

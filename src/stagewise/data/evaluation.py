@@ -32,6 +32,8 @@ def read_evaluation_samples(
     data = replace(
         config.data, sources=sources, validation_fraction=0, reader_version=reader_version
     )
+    if data.mask_documents == "auto":  # The run's sources decide, and not the corpus.
+        data = replace(data, mask_documents=bool(recorded and recorded.masks_documents))
     config, token_files = replace(config, data=data, training=TrainingConfig()), {}
     check_mixed_splits(path, check_source_files(path, config))
     with tempfile.TemporaryDirectory() as directory:

@@ -16,7 +16,7 @@ from blake3 import blake3
 from stagewise.config import RunConfig
 from stagewise.data.segments import PASSAGE_SAMPLE_SIZE
 from stagewise.data.source_splitter import SourceSplitter
-from stagewise.data.sources import Shard, Source
+from stagewise.data.sources import Shard, Source, needs_document_masks
 from stagewise.data.tokenizer import ByteTokenizer
 from stagewise.protocol.data_records import MAX_ADDED_TOKEN_COUNT, DataVersion
 
@@ -39,7 +39,7 @@ def compute_data_version(config: RunConfig, splitters: list[SourceSplitter]) -> 
     fraction = float(config.data.validation_fraction)
     hashes = [source.content_hash for source in sources]
     description = (config.training.seed, fraction, config.data.split_length, weights, hashes)
-    suffix = ["mask_documents"] if config.data.mask_documents else []
+    suffix = ["mask_documents"] if needs_document_masks(config, sources) else []
     shards = [shard for source in sources for shard in source.shards]
     metadata = [shard.metadata for shard in shards if shard.metadata]
     added_tokens = {pair for item in metadata for pair in item.added_tokens.items()}
@@ -50,6 +50,7 @@ def compute_data_version(config: RunConfig, splitters: list[SourceSplitter]) -> 
         token_count=sum(len(shard.tokens) for shard in shards),
         sources=tuple(zip(source_ids, weights, strict=True)),
         validation_fraction=fraction,
+        masks_documents=bool(suffix),
         summaries=tuple(
             splitter.create_summary(source_id, hash_count)
             for splitter, source_id in zip(splitters, source_ids, strict=True)

@@ -194,7 +194,7 @@ class Sampler:
         for sample, (start, stop) in zip(samples, ranges, strict=True):
             sample[:start] |= UNCOUNTED_FLAG
             sample[stop:] |= UNCOUNTED_FLAG
-        if self._config.data.mask_documents:
+        if self.version.masks_documents:
             for sample, parts in zip(samples, windows, strict=True):
                 is_start = np.concatenate(
                     [shard.mark_document_starts(part) for shard, part in parts]

@@ -194,16 +194,23 @@ def open_sources(config: RunConfig, text_token_files: TextTokenFiles) -> list[So
     for item in sources:
         for shard in item.shards:
             _check_shard(shard, config.model.vocabulary_size)
-            if config.data.mask_documents and shard.index is None:
+            if config.data.mask_documents is True and shard.index is None:
                 raise DataError(
                     f"data.mask_documents = true, but {shard.name} has no document boundaries. Use "
                     "text, or token files with an .idx as `stagewise prepare-data` writes them."
                 )
     # Each sample then reads an index. Its map outlasts a move, but holds a second descriptor.
     shard_count = sum(len(item.shards) for item in sources)
-    if config.data.mask_documents and shard_count <= raise_open_file_limit() // 4:
+    if needs_document_masks(config, sources) and shard_count <= raise_open_file_limit() // 4:
         return [replace(item, shards=list(map(Shard.map_index, item.shards))) for item in sources]
     return sources
+
+
+def needs_document_masks(config: RunConfig, sources: list[Source]) -> bool:
+    """Resolves `data.mask_documents`. A file without boundaries is one document."""
+    if config.data.mask_documents == "auto":
+        return any(shard.has_flags for source in sources for shard in source.shards)
+    return config.data.mask_documents
 
 
 def get_read_options(config: RunConfig) -> ReadOptions:

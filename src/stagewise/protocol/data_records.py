@@ -100,6 +100,8 @@ class DataVersion(msgspec.Struct, frozen=True):
     """In a ledger's state, this and the two fields above also cover the earlier revisions."""
     chat_template_hashes: tuple[str, ...] = ()
     """Of the templates that rendered its conversations."""
+    masks_documents: bool = False
+    """The effective `data.mask_documents`. Releases up to 0.6.0 did not record it."""
     released_fingerprints: tuple[str, ...] = ()
     """The values of `fingerprint + content_hash` that earlier releases give the same data."""
     content_hash: str = ""

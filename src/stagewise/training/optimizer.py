@@ -15,7 +15,7 @@ import numpy as np
 
 from stagewise.config import RunConfig
 from stagewise.jit import compile_kernel
-from stagewise.training.schedule import compute_depth, compute_learning_rate
+from stagewise.training.schedule import compute_depth, compute_step_rate
 
 CLIPPING_EPSILON = 1e-6
 """The value that `torch.nn.utils.clip_grad_norm_` adds to the norm."""
@@ -42,7 +42,7 @@ def compute_scalars(
 ) -> StepScalars:
     """Return the coefficients of the zero-based `step`, for the sum of the microbatches."""
     optimizer = config.optimizer
-    learning_rate = compute_learning_rate(optimizer, step, compute_depth(config.training, step))
+    learning_rate = compute_step_rate(config, step)
     clipping_scale = min(optimizer.max_gradient_norm / (global_norm + CLIPPING_EPSILON), 1.0)
     second_correction = (1 - optimizer.beta2 ** (step + 1)) ** 0.5
     return StepScalars(

@@ -14,7 +14,7 @@ from stagewise.training.muon import (
     QUADRATIC,
     SHIFT,
 )
-from stagewise.training.schedule import compute_depth, compute_learning_rate
+from stagewise.training.schedule import compute_step_rate
 
 
 def run_reference_step(
@@ -26,7 +26,7 @@ def run_reference_step(
 ) -> None:
     """Update `tensors` in place: the flat weights, first moment and second moment of a stage."""
     optimizer = config.optimizer
-    learning_rate = compute_learning_rate(optimizer, step, compute_depth(config.training, step))
+    learning_rate = compute_step_rate(config, step)
     unbiased_rate = (1 - optimizer.beta1) / (1 - optimizer.beta1 ** (step + 1))
     parameters = [layout.split(flat) for flat in tensors]
     for name, values in layout.split(gradient).items():

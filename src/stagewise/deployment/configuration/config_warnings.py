@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from stagewise.config import RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import BYTES_NAME, ByteTokenizer
+from stagewise.training.schedule import resolve_schedule
 
 MAX_DUPLICATED_FRACTION = 0.2
 MAX_PASS_COUNT = 4
@@ -65,10 +66,16 @@ def _check_vocabulary(config: RunConfig, sampler: Sampler) -> Iterator[str]:
 
 def _check_schedule(config: RunConfig) -> Iterator[str]:
     optimizer, step_count = config.optimizer, config.training.step_count
+    warmup_steps, decay_steps = resolve_schedule(optimizer, step_count)
     is_decaying = optimizer.restart_steps is None and optimizer.final_learning_rate_fraction < 1
-    if is_decaying and optimizer.decay_steps < MIN_SCHEDULE_FRACTION * step_count:
+    if is_decaying and decay_steps < MIN_SCHEDULE_FRACTION * step_count:
         yield (
-            f"the schedule ends at optimizer.decay_steps = {optimizer.decay_steps}, so the last "
-            f"{step_count - optimizer.decay_steps:,} steps have the final learning rate. "
-            f"To decay over the whole run, set it to {step_count}."
+            f"the schedule ends at optimizer.decay_steps = {decay_steps}, so the last "
+            f"{step_count - decay_steps:,} steps have the final learning rate. "
+            'To decay over the whole run, set it to "auto".'
+        )
+    if warmup_steps > step_count:
+        yield (
+            f"the run ends after {step_count:,} steps, within optimizer.warmup_steps = "
+            f'{warmup_steps}. To reach the peak rate, set it to "auto".'
         )

@@ -7,6 +7,7 @@ from stagewise.deployment.configuration.settings import SettingError, format_val
 from stagewise.model.layout import create_layout, find_layer_count_error
 from stagewise.protocol.framing import MAX_FRAME_BYTES
 from stagewise.protocol.settings import FIXED_KEY_PREFIXES, flatten_config
+from stagewise.training.schedule import resolve_schedule
 from stagewise.transport.peers import get_verifier_addresses
 
 MAX_STAGE_PARAMETER_COUNT = (2**32 - 1) // 4
@@ -21,12 +22,14 @@ def check_relations(config: RunConfig) -> None:
     check_model(config.model)
     _check_stage_size(config)
     _check_cluster(config.cluster)
-    for key in ("warmup_steps", "decay_start_step"):
-        if (step := getattr(config.optimizer, key)) > config.optimizer.decay_steps:
+    optimizer = config.optimizer
+    warmup_steps, decay_steps = resolve_schedule(optimizer, config.training.step_count)
+    steps = {"warmup_steps": warmup_steps, "decay_start_step": optimizer.decay_start_step}
+    for key, step in steps.items():
+        # A short trial of a long run's settings may end before its decay.
+        if step > decay_steps and optimizer.decay_steps != "auto":
             raise SettingError(
-                f"optimizer.{key}",
-                step,
-                f"use at most optimizer.decay_steps = {config.optimizer.decay_steps}.",
+                f"optimizer.{key}", step, f"use at most optimizer.decay_steps = {decay_steps}."
             )
     if config.data.validation_fraction == 1:
         raise SettingError(

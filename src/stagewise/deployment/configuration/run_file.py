@@ -34,7 +34,12 @@ from stagewise.protocol.settings import (
 PRESET_DIRECTORY = Path(__file__).parents[1] / "presets"
 MAX_RUN_FILE_BYTES = 1 << 24
 RUN_FILE_FORMAT_VERSION = 1
+NEW_RUN_DEFAULTS = dict.fromkeys(
+    ("optimizer.warmup_steps", "optimizer.decay_steps", "data.mask_documents"), "auto"
+)
+"""Those of `RunConfig` are for the stored runs that omit these keys."""
 DERIVED_KEY_PREFIXES = (
+    *NEW_RUN_DEFAULTS,
     "model.",
     "optimizer.learning_rate",
     "cluster.coordinators",
@@ -60,7 +65,7 @@ def load_config(
     explicit = read_settings(path) if path else {}
     for override in overrides:
         explicit = _merge_settings(explicit, _resolve_paths(parse_override(override), Path.cwd()))
-    settings = msgspec.to_builtins(base) if base else {}
+    settings = msgspec.to_builtins(base) if base else group_sections(NEW_RUN_DEFAULTS)
     if preset:
         settings = _merge_settings(settings, read_settings(PRESET_DIRECTORY / f"{preset}.toml"))
     settings = _merge_settings(settings, explicit)

@@ -6,7 +6,7 @@ from unittest import mock
 
 import msgspec
 
-from stagewise.config import Fraction, NonNegativeInt, OptimizerConfig, Section
+from stagewise.config import Fraction, NonNegativeInt, RunConfig, Section
 from stagewise.training import optimizer, schedule
 
 SPIKE_FACTOR = 30
@@ -62,9 +62,9 @@ def add_disturbances(scenario: Scenario) -> Scenario:
 def patch_learning_rate(spike_interval: int) -> AbstractContextManager[object]:
     """Return a context in which the optimizer applies the spikes of `Scenario.spike_interval`."""
 
-    def compute_learning_rate(config: OptimizerConfig, step: int, depth: int) -> float:
+    def compute_step_rate(config: RunConfig, step: int) -> float:
         if spike_interval and (step + 1) % spike_interval == 0:
-            return SPIKE_FACTOR * config.learning_rate
-        return schedule.compute_learning_rate(config, step, depth)
+            return SPIKE_FACTOR * config.optimizer.learning_rate
+        return schedule.compute_step_rate(config, step)
 
-    return mock.patch.object(optimizer, "compute_learning_rate", compute_learning_rate)
+    return mock.patch.object(optimizer, "compute_step_rate", compute_step_rate)
