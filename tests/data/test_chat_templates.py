@@ -305,6 +305,7 @@ def test_number_of_renderings_does_not_grow_with_the_replies(tmp_path, monkeypat
         (CHAT_TEMPLATE, [create_message("assistant", "a", weight="n/a")], "0 or 1 as the 'weight'"),
         (CHAT_TEMPLATE, {"messages": create_turns("a", "b"), "system": "c"}, "the field 'system'"),
         (create_call_template(), [create_call('{"city": ')], "'arguments' has invalid JSON"),
+        (create_call_template(), [create_call(name="")], "a tool call with a 'name'"),
         (create_call_template(), [create_call('"{}"')], "JSON object as 'arguments'"),
     ],
     ids=lambda value: value if isinstance(value, str) and "{" not in value else "",

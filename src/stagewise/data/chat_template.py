@@ -73,7 +73,7 @@ class ChatTemplate:
             rendered = render_jinja_template(
                 conversations=[converted],
                 tools=tools,
-                chat_template=DATE_MACRO + source,
+                chat_template=DATE_MACRO + source if "strftime_now" in source else source,
                 add_generation_prompt=is_prompt,
                 **self.special_tokens,
             )

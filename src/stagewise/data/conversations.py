@@ -148,7 +148,8 @@ def _parse_calls(tool_calls: Any, function_call: Any) -> list[Any]:
     if function_call and not calls:
         calls = [{"type": "function", "function": _decode_json(function_call, "function_call")}]
     for call in calls:
-        if not isinstance(call, str) and not isinstance(get_function(call).get("name"), str):
+        name = call if isinstance(call, str) else get_function(call).get("name")
+        if not name or not isinstance(name, str):
             raise ValueError(f"expected a tool call with a 'name', got {call!r:.80}")
     return [
         call
