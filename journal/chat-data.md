@@ -38,5 +38,5 @@ become a reply.
 
 ## Open
 
-- A sample can begin inside a conversation, so some replies train without their prompt. Packing whole conversations needs padding, and a sampler that knows lengths.
+- Since resolved: [replies are found by markers](chat-trains-on-wrong-tokens.md), and [samples begin at a conversation](replies-without-prompts.md).
 - Tiles that a mask hides are still computed.

@@ -44,3 +44,21 @@ I also ran 12 conversations through each of the templates in TRL's collection, o
 or lost a message. The tokens differed from those of `transformers` only in the cases that docs/data.md lists. Where a template has `{% generation %}`, the masks differed in the text after the
 end token, in the header, or in a prefilled `<think>`. The templates of GLM (no end token), LLaVA and Idefics (content as parts) are refused, and so are tool calls with those of
 Gemma 4, gpt-oss and DeepSeek-R1-Distill, which do not end them with the reply's end token.
+
+Then 250 conversations of random tags, special tokens, commands and white space, with 19 of those templates: 4,716 were accepted and none was wrong by the same checks.
+The 34 refusals were Mistral's templates with a system message and a blank question or reply. Of 47 variants of a file as people save it, none was misread, but a tool's keys
+are rendered in the file's order, as in `transformers`. The tokenizers of Qwen3 and TinyLlama were not available, so only SmolLM2's is a real one.
+
+## Cost
+
+Seconds of `prepare-data --format chat` with SmolLM2's tokenizer, in three alternating runs on 3 cores of a busy machine. The tokens are equal.
+
+| Conversations | Messages in each | Before | After |
+|--:|--:|---|---|
+| 1 | 2 | 4.1, 3.8, 3.9 | 3.3, 4.1, 4.8 |
+| 20,000 | 2 | 8.0, 8.0, 10.1 | 9.8, 9.2, 13.1 |
+| 2,000 | 20 | 7.6, 9.0, 9.8 | 6.4, 9.8, 8.3 |
+| 10 | 1,000 | 22.6, 25.2, 23.9 | 5.2, 6.3, 5.5 |
+
+With Qwen3's template, the last row took 81.4 s and 8.4 s, in one run each. A conversation now takes three renderings, where it took one more than its replies:
+a prompt's ending is reused for later replies while it matches. Sharing it among conversations would save the third, but SmolLM3's depends on the system message.

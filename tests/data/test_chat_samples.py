@@ -73,6 +73,15 @@ def test_conversation_that_exceeds_a_sample_keeps_all_its_counted_tokens(tmp_pat
     assert mark_counted(samples[:, 1:]).sum() == mark_counted(open_token_file(path)).sum()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A sample cannot hold its prompt.")
+def test_reply_of_a_conversation_that_exceeds_a_sample_has_its_prompt(tmp_path):
+    path = prepare_conversations(tmp_path, [40], count=20)
+    samples = read_pass(create_masked_sampler(path, sequence_length=64, validation_fraction=0))
+    prompt_start = open_token_file(path)[:3]
+    for sample in samples[mark_counted(samples[:, 1:]).any(1)]:
+        assert np.array_equal(get_token_ids(sample[:3]), get_token_ids(prompt_start))
+
+
 def test_file_of_release_0_6_0_keeps_its_samples_and_has_another_fingerprint(tmp_path):
     path = prepare_conversations(tmp_path, [1, 10, 30])
     config = create_config(path, sequence_length=128, validation_fraction=0)
