@@ -164,8 +164,23 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
             cluster.start_node(name)
         if len(honest_workers) == 1:
             repair_stage_with_one_honest_worker(cluster, stage_index, *honest_workers)
+        elif attack != "withhold":
+            repair_stage_with_honest_minority(cluster, status.refused_attempt_count)
         cluster.wait_for_steps(10)
     check_history(cluster)
+
+
+def repair_stage_with_honest_minority(cluster: RecordedCluster, refusal_count: int) -> None:
+    """A minority outvotes nobody, so the operator evicts those that do not refute themselves."""
+    status = cluster.wait_until(
+        lambda status: (
+            status.committed_step_count > 5 or status.refused_attempt_count > refusal_count + 20
+        )
+    )
+    if status.committed_step_count == 5:
+        for name in read_attack_plan(cluster.run_directory).attacks:
+            if (worker := find_worker(status, name)).state != "evicted":
+                cluster.evict_worker(worker.worker_id)
 
 
 def repair_stage_with_one_honest_worker(

@@ -21,8 +21,6 @@ from stagewise.testing.history.events import (
 from stagewise.testing.history.history import History
 from stagewise.testing.history.timeline import CommittedStep
 
-MAX_HARMLESS_COLLUDER_COUNT = 4
-"""One more can be the worker and all auditors of a microbatch."""
 MAX_SUM_ERROR = 1e-6
 """For `UploadsSummed.relative_error`: the rounding of a float32 sum."""
 _EMPTY_DIGEST = compute_digest(b"")
@@ -138,7 +136,9 @@ def check_honest_participation(history: History) -> Iterator[str]:
             attempt, auditors = step.commit.attempt, find_auditors(history, step, stage_index)
             if contributors.union(*auditors.values()) <= attackers:
                 yield f"only attackers worked on stage {stage_index} of {attempt}"
-            if verification.audit_fraction < 1 or len(attackers) > MAX_HARMLESS_COLLUDER_COUNT:
+            count = verification.auditor_count
+            # One attacker more can be the worker and all auditors of a microbatch.
+            if verification.audit_fraction < 1 or (count != "quorum" and len(attackers) > count):
                 continue
             honest_indices = {
                 index
