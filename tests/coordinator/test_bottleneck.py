@@ -47,8 +47,8 @@ def test_slow_devices_are_the_bottleneck_and_mostly_audit(monkeypatch):
     monkeypatch.setattr(workers, "run_worker", run_worker)
     bottleneck = measure_bottleneck().bottleneck
     assert bottleneck.resource == "worker_device" and bottleneck.utilization > 0.8
-    # Two auditors run 3 passes each, and the contributor 4.
-    assert 0.55 < bottleneck.audit_computation_fraction < 0.65
+    # Five auditors run 3 passes each, and the contributor 4.
+    assert 0.74 < bottleneck.audit_computation_fraction < 0.84
     assert 0 < bottleneck.audit_traffic_fraction < 0.8
 
 
