@@ -2,7 +2,7 @@
 
 import pytest
 
-from stagewise.config import RunConfig, SchedulingConfig
+from stagewise.config import RunConfig, SchedulingConfig, VerificationConfig
 from stagewise.protocol.records import InvitationBatch
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.start_count import compute_start_count
@@ -30,6 +30,11 @@ def test_revoked_invitations_do_not_count():
 def test_number_replaces_the_default():
     config = RunConfig(scheduling=SchedulingConfig(min_workers_per_stage=2))
     assert compute_start_count(config, create_ledger(480)) == 2
+
+
+def test_default_adds_no_wait_to_a_trusted_number_of_workers():
+    config = RunConfig(verification=VerificationConfig(min_live_workers=1))
+    assert compute_start_count(config, create_ledger(480)) == 1
 
 
 def test_later_phase_does_not_wait_for_the_invitations_of_its_predecessor():

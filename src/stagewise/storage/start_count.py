@@ -9,9 +9,14 @@ majority. Of the stages that start with two workers, 1 in 100 has only attackers
 
 
 def compute_start_count(config: RunConfig, ledger: LedgerContents) -> int:
-    """Apply `scheduling.min_workers_per_stage`. A later phase has its predecessor's members."""
+    """Apply `scheduling.min_workers_per_stage`.
+
+    "auto" adds no wait in a later phase, which has its predecessor's members, or if the operator
+    trusts a number of workers with `verification.min_live_workers`.
+    """
     scheduling = config.scheduling
-    if scheduling.min_workers_per_stage != "auto" or ledger.inherited_members:
+    values = {scheduling.min_workers_per_stage, config.verification.min_live_workers}
+    if values != {"auto"} or ledger.inherited_members:
         return scheduling.min_worker_count
     invitation_count = sum(
         key not in ledger.revoked_invitation_ids
