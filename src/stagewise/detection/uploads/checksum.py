@@ -12,7 +12,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from torch import Tensor
 
 from stagewise.codecs import hand_off
 from stagewise.codecs.gradient import (
@@ -23,14 +22,14 @@ from stagewise.codecs.gradient import (
 from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
+from stagewise.detection.channels import copy_weight_channels, decode_channels
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.model.layout import StageLayout
 from stagewise.model.parameters import EMBEDDING_NAME, Role
+from stagewise.model.passes import FlatWeights
 from stagewise.model.reference import MIN_UNIT_ENERGY
 
 CHANNEL_COUNT = 64
-CHUNK_VALUE_COUNT = 1 << 18
-"""Payloads are decoded in chunks of about this many values, which stay in the cache."""
 MIN_RELATIVE_GAIN = 0.25
 """The identity divides by the norms' gains. A channel with a smaller one is mostly codec noise."""
 UNDERFLOW_VARIANCE = 1e-20
@@ -92,17 +91,15 @@ def _get_channel_count(layout: StageLayout) -> int:
 class UploadChecksum:
     """Checks the uploads of one attempt. Instances are immutable and thread-safe."""
 
-    def __init__(self, codecs: StageCodecs, replica: Tensor, seed: int) -> None:
-        """`seed` selects the channels, and must be unknown to the workers."""
+    def __init__(self, codecs: StageCodecs, replica: FlatWeights, seed: int) -> None:
+        """`seed` selects the channels. A worker that knows it can forge the others."""
         self._codecs, self._layout = codecs, codecs.layout
         hidden_size, count = self._layout.model.hidden_size, _get_channel_count(self._layout)
         start = int(np.random.default_rng(seed).integers(hidden_size - count + 1))
         self._channel_count, self._channels = count, slice(start, start + count)
         self._block_size = select_gradient_block_size(self._layout)
-        self._weights = {
-            name: self._copy_channels(name, tensor.numpy())
-            for name, tensor in self._layout.split(replica.detach()).items()
-        }
+        names = self._layout.parameters
+        self._weights = copy_weight_channels(self._layout, replica, self._channels, names)
         """Copies of the selected channels, so that an open attempt does not retain its replica."""
 
     def evaluate_upload(
@@ -251,11 +248,6 @@ class UploadChecksum:
             covariance += terms.T @ terms * (np.outer(gains, gains) / np.square(gains).mean())
         return _Side(product, covariance), is_usable
 
-    def _copy_channels(self, name: str, weights: np.ndarray) -> np.ndarray:
-        is_output = self._layout.parameters[name].role is Role.OUTPUT_PROJECTION
-        rows = weights.T if is_output else weights
-        return rows[..., self._channels].copy("K")
-
     def _decode_channel_columns(
         self, decoder: GradientDecoder, start: int, shape: tuple[int, ...]
     ) -> tuple[np.ndarray, np.ndarray]:
@@ -288,12 +280,8 @@ class UploadChecksum:
 
     def _decode_hand_offs(self, payloads: Sequence[bytes]) -> np.ndarray:
         """Return the selected channels of all tokens, as [tokens, channels]."""
-        codec, chunks = self._codecs.hand_off, []
-        batch_size = math.ceil(CHUNK_VALUE_COUNT / codec.payload_size)
-        for start in range(0, len(payloads), batch_size):
-            values = codec.decode(payloads[start : start + batch_size]).numpy()
-            chunks.append(np.ascontiguousarray(values[..., self._channels]))
-        return np.concatenate(chunks).reshape(-1, self._channel_count)
+        values = decode_channels(self._codecs.hand_off, payloads, self._channels)
+        return values.reshape(-1, self._channel_count)
 
 
 def _estimate_rounding_covariance(exact: np.ndarray, rounded: np.ndarray) -> np.ndarray:
