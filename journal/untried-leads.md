@@ -46,10 +46,7 @@ None has a reproduction or a test, and a later fix may cover some.
 - A verifier in a container that keeps restarting starts a new epoch each time, which could end every long step.
 - One verifier with a disk from before a restore may block the next election, although a majority is up.
 - Once, just after a restore, `status` warned that workers cannot reach a running verifier.
-- `chown -R` on a local run gives it new etcd keys, so old mirrors would then go unnoticed.
-- If the coordinator cannot resolve an etcd member's URL, etcd is never a witness.
 - A run of 0.4.0 has no fingerprint of its checkpoint. A 0.3.0 worker stays pinned under a new invitation.
-- A kill during the first launch of a moved run may give it new etcd keys twice.
 
 ## Blobs and failover
 

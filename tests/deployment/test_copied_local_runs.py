@@ -1,9 +1,16 @@
 """No copy of a local run shares its etcd keys with the original."""
 
+import contextlib
 import json
+import os
 import shutil
+import time
+from pathlib import Path
+
+import pytest
 
 from stagewise.audit.run import audit_run
+from stagewise.deployment import launch_identity
 from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.cluster import LocalCluster
@@ -12,6 +19,42 @@ from stagewise.storage.election import Election
 from tests.cluster import invoke_command, run_command, start_cluster
 from tests.deployment.test_old_verifier_disks import wait_for_lost_step
 from tests.etcd import etcd_cluster  # noqa: F401
+
+
+def test_local_run_keeps_its_id_after_a_change_of_owner_and_a_rename(tmp_path):
+    (original := RunDirectory(tmp_path / "run")).store_launch_path()
+    time.sleep(0.05)  # Exceeds the resolution of file timestamps.
+    for path in original.path.iterdir():
+        os.lchown(path, os.getuid(), -1)
+    assert not original.read_copy_id()
+    renamed = RunDirectory(original.path.rename(tmp_path / "renamed"))
+    renamed.store_launch_path()
+    assert not renamed.read_copy_id()
+    linked = shutil.copytree(renamed.path, tmp_path / "linked", True, copy_function=os.link)
+    assert RunDirectory(linked).read_copy_id() and not renamed.read_copy_id()
+
+
+def test_local_run_keeps_the_id_that_release_0_6_stored(tmp_path):
+    (marker := tmp_path / "launch-marker").symlink_to("launch-path")
+    identity = f"{tmp_path.stat().st_ino} {marker.lstat().st_ctime_ns} {tmp_path.resolve()}"
+    (tmp_path / "launch-path").write_text(identity)
+    RunDirectory(tmp_path).store_launch_path()
+    assert not RunDirectory(tmp_path).read_copy_id()
+
+
+@pytest.mark.parametrize(
+    ("owner", "name"), [(Path, "symlink_to"), (launch_identity, "replace_file"), (Path, "unlink")]
+)
+def test_interrupted_launch_keeps_the_id(tmp_path, monkeypatch, owner, name):
+    def exit_process(*arguments, **options):
+        raise SystemExit
+
+    RunDirectory(tmp_path).store_launch_path()
+    time.sleep(0.05)  # Exceeds the resolution of file timestamps.
+    with monkeypatch.context() as patch, contextlib.suppress(SystemExit):
+        patch.setattr(owner, name, exit_process)
+        RunDirectory(tmp_path).store_launch_path()
+    assert not RunDirectory(tmp_path).read_copy_id()
 
 
 def test_rollback_of_a_run_copied_before_its_upgrade_leaves_the_original(tmp_path, etcd_cluster):  # noqa: F811

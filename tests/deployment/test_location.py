@@ -56,6 +56,29 @@ def test_etcd_members_behind_an_endpoint_are_located():
         assert addresses.isdisjoint(locate_node(f"127.0.0.{index}:1").ip_addresses) != is_shared
 
 
+def test_etcd_member_whose_name_stops_resolving_keeps_its_addresses(monkeypatch):
+    class NamedEtcd:
+        endpoints = ("http://first:2379",)
+
+        async def list_member_urls(self):
+            return ["http://first:2380", "http://second:2380"]
+
+    async def resolve_host(host, port):
+        if host not in records:
+            raise socket.gaierror(host)
+        return [(socket.AF_INET, (records[host], port))]
+
+    records = {"first": "192.0.2.1"}
+    monkeypatch.setattr(location, "resolve_host", resolve_host)
+    locator = SystemLocator(locate_node("127.0.0.30:7400"), NamedEtcd())
+    with pytest.raises(OSError, match="second"):
+        asyncio.run(locator.resolve_etcd_addresses())
+    records["second"] = "192.0.2.2"
+    asyncio.run(locator.resolve_etcd_addresses())
+    del records["second"]
+    assert asyncio.run(locator.resolve_etcd_addresses()) == ("192.0.2.1", "192.0.2.2")
+
+
 def test_second_processes_do_not_disturb_the_run(tmp_path):
     with Machines(tmp_path, 1) as machines:
         machines.start_run()

@@ -13,9 +13,9 @@
     ledger-position.json  `init` only: the last position of the ledger that a command has seen
     last-history.json   a verifier's bundle only: the latest restore that a command has seen
     members.json        the verifiers that the ledger has accepted, once they have changed
-    copy-id             present if `restore` created the directory, or `local` found it moved
-    launch-path         `local` only: the directory's path at its last launch
-    launch-marker       `local` only: a symbolic link, whose ctime only the original has
+    copy-id             present if `restore` created the directory, or `local` found it copied
+    launch-path         `local` only: the directory's identity at its last launch
+    launch-marker-ID    `local` only: a symbolic link, whose creation time only the original has
     logs/NAME/          a coordinator's event log and other monitoring output
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
 
@@ -33,7 +33,13 @@ from blake3 import blake3
 from stagewise.config import RunConfig
 from stagewise.deployment.configuration.run_file import read_stored_config
 from stagewise.deployment.errors import DeploymentError
-from stagewise.files import create_directory, replace_file, sync_directory
+from stagewise.deployment.launch_identity import (
+    has_launch_identity,
+    is_launch_copy,
+    remove_launch_identity,
+    store_launch_identity,
+)
+from stagewise.files import replace_file, sync_directory
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
 from stagewise.transport.authority import Authority, read_credentials
 from stagewise.transport.identity import Credentials, CredentialsError
@@ -169,58 +175,32 @@ class RunDirectory:
     def read_copy_id(self) -> str:
         """Return the `Restore.copy_id` of this directory, which is empty for an original."""
         copy_id = self.copy_id_file.read_text().strip() if self.copy_id_file.exists() else ""
-        if self._is_copied():
-            return blake3(copy_id.encode() + self._identify_directory()).hexdigest(8)
+        if is_launch_copy(self.path):
+            return blake3(copy_id.encode() + os.fsencode(self.path.resolve())).hexdigest(8)
         return copy_id
 
     def store_launch_path(self) -> None:
-        """Give a copied or moved local run an ID that no earlier directory at its path had.
+        """Give a copied local run an ID that no earlier directory at its path had.
 
         Call it before the credentials of a new run are created. A run that has those and no stored
         path may be a copy.
         """
-        is_unknown = self.list_credential_names() and not self._launch_path_file.exists()
-        if is_unknown or self._is_copied():
+        is_unknown = self.list_credential_names() and not has_launch_identity(self.path)
+        if is_unknown or is_launch_copy(self.path):
             replace_file(self.copy_id_file, secrets.token_hex(8).encode())
-        create_directory(self.path)
-        self._launch_marker_file.unlink(missing_ok=True)
-        self._launch_marker_file.symlink_to("launch-path")  # `chmod -R` skips symbolic links.
-        replace_file(self._launch_path_file, self._identify_directory())
+        store_launch_identity(self.path)
 
     def renew_launch_marker(self) -> None:
         """Call it when a launch ends, so that a copy from during the launch has another marker."""
-        if self._launch_path_file.exists() and not self._is_copied():
-            with contextlib.suppress(OSError):  # At worst, the next launch draws an ID.
-                self.store_launch_path()
+        if has_launch_identity(self.path) and not is_launch_copy(self.path):
+            with contextlib.suppress(OSError):  # The previous marker stays valid.
+                store_launch_identity(self.path)
 
     def remove_launch_path(self) -> None:
         """Keep the ID from now on. Every copy of an operator's directory is of the same run."""
-        if self._launch_path_file.exists():
+        if has_launch_identity(self.path):
             self.store_launch_path()
-            self._launch_marker_file.unlink()
-            self._launch_path_file.unlink()
-
-    def _is_copied(self) -> bool:
-        file = self._launch_path_file
-        return file.exists() and file.read_bytes() != self._identify_directory()
-
-    def _identify_directory(self) -> bytes:
-        """A copy that replaces its original has the same path, and often the same inode number."""
-        marker = self._launch_marker_file
-        change_time = marker.lstat().st_ctime_ns if marker.is_symlink() else 0
-        return b"%d %d %b" % (
-            self.path.stat().st_ino,
-            change_time,
-            os.fsencode(self.path.resolve()),
-        )
-
-    @property
-    def _launch_marker_file(self) -> Path:
-        return self.path / "launch-marker"
-
-    @property
-    def _launch_path_file(self) -> Path:
-        return self.path / "launch-path"
+            remove_launch_identity(self.path)
 
     def read_external_id(self, run_id: str = "") -> str:
         """Return the run's name in etcd and Weights & Biases, which a copy must not share."""

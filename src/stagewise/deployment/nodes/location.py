@@ -52,6 +52,7 @@ class SystemLocator:
     def __init__(self, location: NodeLocation, etcd: EtcdLog | None) -> None:
         self.location = location
         self._etcd = etcd
+        self._host_addresses: dict[str, set[IpAddress]] = {}
 
     async def resolve_etcd_addresses(self) -> tuple[str, ...]:
         if self._etcd is None:
@@ -59,16 +60,27 @@ class SystemLocator:
         # An endpoint can be a proxy, and the run file need not list every member.
         member_urls = await self._etcd.list_member_urls()
         endpoints, members = await asyncio.gather(
-            _resolve_urls(self._etcd.endpoints), _resolve_urls(member_urls)
+            self._resolve_urls(self._etcd.endpoints), self._resolve_urls(member_urls)
         )
         # A member advertises `localhost` by default, which is the machine of its endpoint.
         return _format_addresses(endpoints | (members - {LOCALHOST}))
 
+    async def _resolve_urls(self, urls: Iterable[str]) -> set[IpAddress]:
+        hosts = {urlsplit(url).hostname or "" for url in urls}
+        return set().union(*await asyncio.gather(*map(self._resolve_member, hosts)))
 
-async def _resolve_urls(urls: Iterable[str]) -> set[IpAddress]:
-    hosts = {urlsplit(url).hostname or "" for url in urls}
-    answers = await asyncio.gather(*(resolve_host(host, 0) for host in hosts))
-    return {_parse_ip_address(address[0]) for answer in answers for *_, address in answer}
+    async def _resolve_member(self, host: str) -> set[IpAddress]:
+        """The name of a stopped container does not resolve, so `host` keeps its last addresses.
+
+        A `host` that has never resolved may be on a verifier's machine, and raises `OSError`.
+        """
+        try:
+            answer = await resolve_host(host, 0)
+            self._host_addresses[host] = {_parse_ip_address(item[0]) for *_, item in answer}
+        except OSError:
+            if host not in self._host_addresses:
+                raise
+        return self._host_addresses[host]
 
 
 def _resolve_optional_host(host: str) -> set[IpAddress]:
