@@ -74,6 +74,12 @@ LOG_TAIL_BYTES = 4096
 
 def read_existing_config(run_directory: RunDirectory) -> RunConfig | None:
     """Return the configuration of the run to resume, or None if the run has not started."""
+    if run_directory.bundles_directory.exists() or _is_node_bundle(run_directory):
+        raise DeploymentError(
+            f"{run_directory.path} belongs to a run of `stagewise init`, which a local launch "
+            "would fork. For a trial, `stagewise restore` a backup into a new directory. For a new "
+            "run, use another --run-dir."
+        )
     if run_directory.has_ledger():
         config, recorded = (
             run_directory.read_config(),
@@ -85,13 +91,18 @@ def read_existing_config(run_directory: RunDirectory) -> RunConfig | None:
                 check_file_is_current(run_directory, recorded, config)
             config = apply_stored_settings(config, recorded)
         return restore_quorum(run_directory, config)
-    is_started = run_directory.list_credential_names() and not run_directory.new_run_marker.exists()
-    if is_started or run_directory.bundles_directory.exists():
+    if run_directory.list_credential_names() and not run_directory.new_run_marker.exists():
         raise DeploymentError(
             f"{run_directory.path} belongs to a run, but nodes/ has no copy of its ledger. "
             "Restore nodes/, or use another --run-dir for a new run."
         )
     return None
+
+
+def _is_node_bundle(run_directory: RunDirectory) -> bool:
+    """A local run that has started has the credentials of a coordinator and of a verifier."""
+    roles = {name.partition("-")[0] for name in run_directory.list_credential_names()}
+    return run_directory.has_ledger() and len(roles & {"coordinator", "verifier"}) == 1
 
 
 class LocalCluster:
