@@ -12,3 +12,5 @@ The ban was not in the operator's directory, so a restore after the loss of all 
 **Cost.** None.
 
 **Test.** `tests/deployment/test_interrupted_eviction.py`.
+
+A model tester then pressed Ctrl-C just after "Worker N is evicted.", and a restore readmitted the worker. That line now follows the stored ban, so it confirms both.

@@ -19,7 +19,7 @@ def test_evict_asks_for_a_repetition_if_the_leader_ends_after_the_eviction(tmp_p
         with monkeypatch.context() as patch:
             patch.setattr(exclusions, "request_leader_state", kill_leader_and_request_state)
             output = invoke_command("evict", 0, machines.operator, expected_status=1)
-        assert "Worker 0 is evicted" in output
+        assert "is evicted" not in output
         assert "Repeat the command" in output
 
         machines.start_nodes("coordinator-0")
@@ -39,5 +39,5 @@ def test_ban_that_is_interrupted_before_it_is_stored_asks_for_a_repetition(tmp_p
             monkeypatch.setattr(module, "store_exclusions", interrupt_command)
         for arguments in (("evict", 0), ("revoke", machines.create_invitation())):
             output = invoke_command(*arguments, machines.operator, expected_status=1)
-            assert "Repeat the command" in output
+            assert "Repeat the command" in output and "is evicted" not in output
         assert "Repeat" not in invoke_command("evict", 7, machines.operator, expected_status=1)

@@ -47,7 +47,7 @@ async def lose_both_holders():
 
 def test_receipt_cannot_be_forged():
     state = create_state(Epoch(1, "coordinator-0"))
-    receipt = create_receipt(SECRET, state)
+    receipt = create_receipt(SECRET, state, bytes(32))
     assert open_receipt(SECRET, receipt) == get_position(state)
     assert open_receipt(b"another run", receipt) is None
     for index, value in enumerate(receipt):

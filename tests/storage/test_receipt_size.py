@@ -13,4 +13,4 @@ def test_receipt_of_a_long_restored_run_fits_its_limit(monkeypatch):
     head_hash = secrets.token_hex(HASH_BYTES)
     position = receipts.LedgerPosition(*[2**63] * 4, head_hash, secrets.token_hex(8))
     monkeypatch.setattr(receipts, "get_position", lambda state: position)
-    assert len(receipts.create_receipt(bytes(32), state)) <= MAX_RECEIPT_BYTES
+    assert len(receipts.create_receipt(bytes(32), state, bytes(32))) <= MAX_RECEIPT_BYTES

@@ -5,6 +5,7 @@ the latest receipt, and presents it when it joins. It can withhold one, but cann
 receipt never blocks a ledger that has every record that a leader confirmed.
 """
 
+import hashlib
 import hmac
 
 import msgspec
@@ -15,10 +16,18 @@ from stagewise.storage.errors import LedgerConflictError
 from stagewise.storage.ledger_state import LedgerState
 
 TAG_BYTES = 16
+OWNER_HASH_BYTES = 12
 PRESENTATION_LIFETIME_SECONDS = 60.0
 """How long a presented receipt counts as its owner's latest. Workers retry within 30 s."""
 EMPTY_POSITION = LedgerPosition(0, 0, 0, 0)
 """Every ledger includes it, so the operator presents it to accept the reachable one."""
+
+
+class _OwnedPosition(LedgerPosition, frozen=True):
+    """The content of a receipt. It also decodes as a `LedgerPosition`."""
+
+    owner_hash: bytes = b""
+    """Of the worker's public key. Releases up to 0.6.0 omit it."""
 
 
 def get_position(state: LedgerState) -> LedgerPosition:
@@ -35,8 +44,9 @@ def get_operator_position(state: LedgerState) -> LedgerPosition:
     return get_position(state)
 
 
-def create_receipt(key: bytes, state: LedgerState) -> bytes:
-    content = msgspec.msgpack.encode(get_position(state))
+def create_receipt(key: bytes, state: LedgerState, public_key: bytes) -> bytes:
+    fields = msgspec.structs.asdict(get_position(state))
+    content = msgspec.msgpack.encode(_OwnedPosition(**fields, owner_hash=_hash_owner(public_key)))
     return _compute_tag(key, content) + content
 
 
@@ -46,6 +56,12 @@ def open_receipt(key: bytes, receipt: bytes) -> LedgerPosition | None:
     if not hmac.compare_digest(tag, _compute_tag(key, content)):
         return None
     return msgspec.msgpack.decode(content, type=LedgerPosition)
+
+
+def is_receipt_owner(receipt: bytes, public_key: bytes) -> bool:
+    """Return whether `receipt`, which `open_receipt` has accepted, was sent to `public_key`."""
+    content = msgspec.msgpack.decode(receipt[TAG_BYTES:], type=_OwnedPosition)
+    return content.owner_hash in (b"", _hash_owner(public_key))
 
 
 def decode_unverified_receipt(receipt: bytes) -> LedgerPosition | None:
@@ -81,6 +97,10 @@ def is_other_restore(position: LedgerPosition, state: LedgerState) -> bool:
     """Return whether only clocks may order the histories of `position` and `state`."""
     ordered_ids = (*position.earlier_history_ids, position.history_id)
     return state.is_restored and state.history_id not in ordered_ids
+
+
+def _hash_owner(public_key: bytes) -> bytes:
+    return hashlib.sha256(public_key).digest()[:OWNER_HASH_BYTES]
 
 
 def _compute_tag(key: bytes, content: bytes) -> bytes:

@@ -28,7 +28,7 @@ from stagewise.protocol.worker import (
 )
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
-from stagewise.storage.receipts import create_receipt, open_receipt
+from stagewise.storage.receipts import create_receipt, is_receipt_owner, open_receipt
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import Credentials, is_signature_valid
@@ -81,8 +81,8 @@ class Admissions:
         self._session_buckets = defaultdict[int, TokenBucket](
             lambda: TokenBucket(MAX_SESSION_BURST_COUNT, MAX_SESSIONS_PER_SECOND)
         )
-        self._sent_receipts: dict[Connection, bytes] = {}
-        """The last one that each served worker got."""
+        self._sent_receipts: dict[Connection, tuple[bytes, bytes]] = {}
+        """The public key of each served worker, and the last receipt that it got."""
         self._sent_addresses: dict[int, dict[str, str]] = {}
         """By worker ID, the verifiers that the connection in `_admitted` was told of."""
         self._lost_owners: dict[int, tuple[int, str, float]] = {}
@@ -190,13 +190,19 @@ class Admissions:
         while True:
             await asyncio.sleep(RECEIPT_INTERVAL_SECONDS)
             self._send_addresses()
-            receipt = create_receipt(self._credentials.receipt_key, self._mirror.state)
-            for connection, sent_receipt in list(self._sent_receipts.items()):
+            for connection, (public_key, sent_receipt) in list(self._sent_receipts.items()):
                 if connection.is_closed:
                     del self._sent_receipts[connection]
-                elif receipt != sent_receipt:
-                    connection.notify(LedgerReceipt(receipt))
-                    self._sent_receipts[connection] = receipt
+                else:
+                    self._send_receipt(connection, public_key, sent_receipt)
+
+    def _send_receipt(
+        self, connection: Connection, public_key: bytes, sent_receipt: bytes = b""
+    ) -> None:
+        receipt = create_receipt(self._credentials.receipt_key, self._mirror.state, public_key)
+        if receipt != sent_receipt:
+            self._sent_receipts[connection] = public_key, receipt
+            connection.notify(LedgerReceipt(receipt))
 
     def _send_addresses(self) -> None:
         """A session can outlast all other verifiers that its admission named."""
@@ -235,6 +241,8 @@ class Admissions:
                 await self._mirror.wait_for_length(self._mirror.state.length + 1)
             if request.public_key in self._mirror.state.revoked_keys:
                 return None
+            if position is not None and not is_receipt_owner(request.receipt, request.public_key):
+                position = None
             now = self._host.get_unix_time()
             is_expired = ticket is None or is_ticket_expired(
                 ticket, position, self._mirror.state, now
@@ -367,9 +375,7 @@ class Admissions:
         await _enforce_rate_limit(self._session_buckets[identity.worker_id], "sessions")
         hosted.stage.workers.add_worker(identity.worker_id, connection, declared)
         # After a restart, the run waits for the receipt of each worker that has contributed.
-        receipt = create_receipt(self._credentials.receipt_key, self._mirror.state)
-        self._sent_receipts[connection] = receipt
-        connection.notify(LedgerReceipt(receipt))
+        self._send_receipt(connection, identity.public_key)
         return Done()
 
 

@@ -10,8 +10,8 @@ def is_ticket_expired(
 ) -> bool:
     """A restore discards the enrolments after its backup, and those workers must enrol again.
 
-    So a ticket that was valid at the time of the backup stays valid with a `receipt` from before
-    the restore.
+    So a ticket that was valid at the time of the backup stays valid with a `receipt` that the same
+    key got before the restore.
     """
     if ticket.expiry_unix_time is None:
         return False
