@@ -42,6 +42,18 @@ A majority is therefore the number that matters, and the further auditors only m
 |---|--:|--:|
 | `plan --preset 7b`, projected step, s | 12.4 | 16.3 |
 | A worker receives, projected TB a month | 38.7 | 59.7 |
+| `home` in virtual time, seed 0, one run, s a step | 11.75 | 15.19 |
+| Of an attempt there: the flow; the uploads and audits, s | 29.5; 13.7 | 27.7; 28.6 |
+| `tiny` with 2 × 30 real workers on 5 shared cores, three alternating runs, s a step | 0.65, 0.49, 0.58 | 0.89, 0.81, 0.84 |
+| A verifier sends there, MB | 34 | 60 |
+| Attempts to an eviction with 8 steps in flight, median of 18 attackers | At most 8 | 9, and at most 11 |
+
+The limit of `home` moved from a worker's uplink to a worker's downlink. The left column is release 0.6.0. The new code with 4 auditors took 0.53 s on `tiny`, in one run.
+
+```
+python -m benchmarks.goodput.virtual
+python benchmarks/goodput/goodput.py --preset tiny --steps 14 --warmup-steps 4 --set model.stage_count=2 --set model.layer_count=2
+```
 
 Availability has a cost too. A stage of under 11 live workers stalls once two thirds of its members are absent, after a crowd or after turnover, and time does not end that stall.
 Attackers that are half of the live workers are no longer evicted. In both cases an honest stage sends the same messages as the attack.
@@ -57,6 +69,7 @@ A stage still stalls if two thirds of its long-standing members leave, or at nig
 
 `scheduling.min_workers_per_stage` was 1, so the guide's 480 volunteers started with two a stage, of which 1 pair in 100 is all hostile.
 A fixed default of 15 would stop every small deployment. The default is now half of the invitations for each stage, up to 15, where a hostile majority has a probability of 3.4 in 100,000.
+The first version also waited if the operator had set `min_live_workers = 1`, which two deployment tests showed.
 
 ## Tests
 
