@@ -119,8 +119,12 @@ def test_verifiers_keep_their_names_and_no_phase_has_outdated_settings(machines,
     assert "have changed since" in output and machines.get_status()["state"] != "finished"
 
     command = *create_command(machines, "new"), f"--verifier={second},other:1,{first}"
+    interrupt_command(monkeypatch, succession, "request_change", command)
+    machines.pause_run()
+    invoke_command("rollback", machines.operator, "--step=0", "--yes")
     for _ in range(2):
         invoke_command(*command)
+        assert read_provenance(machines.root / "new/initial-weights")["step"] == 0
         verifiers = RunDirectory(machines.root / "new").read_config().cluster.verifiers
         assert verifiers == (first, second, "other:1")
 

@@ -90,10 +90,11 @@ def update_initial_weights(
         return False
     if read_provenance(checkpoint) == expected:
         return False
+    step = None if ended.committed_step_count else 0  # A rollback can end the run at step 0.
     tokenizer_name = derivation.tokenizer_name and str(checkpoint)
     with tempfile.TemporaryDirectory(prefix=STAGING_PREFIX, dir=run_directory.path) as name:
         staging, requested = Path(name, checkpoint.name), flatten_config(config)
-        derived = export_initial_weights(source, None, staging, requested, tokenizer_name, False)
+        derived = export_initial_weights(source, step, staging, requested, tokenizer_name, False)
         if read_provenance(staging) != expected:
             raise DeploymentError(f"{source.path} has changed since its end. Repeat the command.")
         store_lineage(run_directory, derived.lineage)
