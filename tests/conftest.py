@@ -2,6 +2,8 @@ import pytest
 
 from tests.programs import CHROMIUM, ETCD, SEAWEEDFS
 
+pytest.register_assert_rewrite("tests.deployment.operator_model")
+
 
 def pytest_terminal_summary(terminalreporter):
     paths = {"etcd": ETCD, "chromium": CHROMIUM, "weed": SEAWEEDFS}
