@@ -87,3 +87,15 @@ def test_worker_rejoins_after_every_verifier_has_moved(tmp_path):
         machines.wait_for_more_steps(2)
         assert "already used with another key" in read_refusal(machines, "second", invitation)
         assert list_invitations(machines, "worker_id") == [0, 0]
+
+
+def test_first_step_waits_for_half_of_the_invited_workers(tmp_path):
+    with Machines(tmp_path, 1, "verification.min_live_workers=auto") as machines:
+        machines.start_run()
+        lines = invoke_command("invite", machines.operator, "--count=6").splitlines()
+        for index in range(2):
+            machines.start_worker(f"worker-{index}", lines[index])
+        status = machines.wait_for_status(lambda status: "2 of 3 have joined" in str(status))
+        assert status["committed_step_count"] == 0
+        machines.start_worker("worker-2", lines[2])
+        machines.wait_for_more_steps(1)
