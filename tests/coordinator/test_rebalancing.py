@@ -28,9 +28,11 @@ TIMEOUT_SECONDS = 30
 class Run:
     """Worker `i` starts in stage `i // stage_size`."""
 
-    def __init__(self, stage_count, stage_size, is_pinned=False, layer_count=None):
+    def __init__(self, stage_count, stage_size, is_pinned=False, layer_count=None, seed=0):
         workers = tuple(
-            WorkerIdentity(index, index // stage_size, index.to_bytes(2), str(index), "", is_pinned)
+            WorkerIdentity(
+                index, index // stage_size, index.to_bytes(2), str(index), "", is_pinned, seed
+            )
             for index in range(stage_count * stage_size)
         )
         model = ModelConfig(stage_count=stage_count, layer_count=layer_count or stage_count)
@@ -132,7 +134,7 @@ def test_only_its_own_invitation_without_a_stage_unpins_a_worker():
 def test_speed_and_state_do_not_select_the_worker_that_moves():
     counts = Counter()
     for seed in range(4000):
-        run = Run(3, 4)
+        run = Run(3, 4, seed=seed)
         run.remove_workers(range(4))
         run.online[4] = WorkerReport(4, "shadow", 6e5)
         counts.update(move.worker_id for move in run.advance_time(100, seed))
@@ -145,7 +147,7 @@ def test_speed_and_state_do_not_select_the_worker_that_moves():
 def test_absence_and_strikes_do_not_keep_a_worker_in_its_stage(report):
     counts = Counter()
     for seed in range(400):
-        run = Run(2, 8)
+        run = Run(2, 8, seed=seed)
         run.remove_workers([0, 1, 2, 3, 4, 8])
         run.online |= {8: report} if report else {}
         counts.update(move.worker_id for move in run.advance_time(100, seed))
@@ -197,6 +199,46 @@ def test_faked_shortages_cannot_repeat_the_draw_without_limit():
         run.remove_workers(sorted(run.state.eligible_worker_ids[index % 2])[:10])
         move_count += sum(move.worker_id in run.online for move in run.advance_time(100, index))
     assert 0 < move_count <= 60
+
+
+def has_hostile_third_after_faked_shortages(seed, hostile_ids):
+    """The attackers of one stage at a time are absent. Every 15 shortages have a new leader."""
+    run, generator = Run(4, 30, seed=seed), random.Random(seed)
+    run.required_worker_count, reports = 11, dict(run.online)
+    for index in range(150):
+        if index % 15 == 0:
+            run.census = WorkerCensus()
+        run.online = dict(reports)
+        run.advance_time(1, index)
+        stages = run.state.eligible_worker_ids
+        if any(3 * len(worker_ids & hostile_ids) > len(worker_ids) for worker_ids in stages):
+            return True
+        run.remove_workers(generator.choice(stages) & hostile_ids)
+        run.advance_time(TIMEOUT_SECONDS + 1, generator.random())
+    return False
+
+
+def test_repeated_shortages_bring_no_new_draws():
+    """A random placement gives a hostile fifth over a third of one of 4 stages in 4% of runs."""
+    hostile_ids = set(range(0, 120, 5))
+    assert (
+        sum(has_hostile_third_after_faked_shortages(seed, hostile_ids) for seed in range(40)) <= 2
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an honest outage has the same moves")
+def test_attackers_with_a_third_of_a_stage_gain_no_further_vote_by_their_absence():
+    hostile_ids = {*range(10), *range(30, 120, 6)}
+    assert not any(has_hostile_third_after_faked_shortages(seed, hostile_ids) for seed in range(10))
+
+
+def test_new_leader_moves_no_worker_for_those_that_left_before_its_term():
+    run = Run(2, 26)
+    run.remove_workers(range(10, 26))
+    run.remove_workers(range(36, 52))
+    run.state.apply(Rebalance(tuple(WorkerMove(key, 0, b"") for key in range(36, 52))))
+    run.census = WorkerCensus()
+    assert not any(run.advance_time(5) for _ in range(20))
 
 
 def test_stage_below_the_mean_gives_its_spare_worker_to_a_stalled_one():
@@ -296,7 +338,7 @@ def test_worker_that_cannot_hold_its_new_stage_is_moved_again():
 
 def test_worker_is_not_moved_to_a_stage_that_exceeds_its_memory():
     for seed in range(50):
-        run = Run(3, 12)
+        run = Run(3, 12, seed=seed)
         run.oversized_stages = dict.fromkeys(range(12, 18), (0, 2))
         run.remove_workers(range(24, 36))
         for _ in range(10):
@@ -309,7 +351,7 @@ def test_claim_of_too_little_memory_does_not_keep_a_vote_or_gain_one():
     def count_votes_at_stage_1(claimant_ids):
         counts = Counter()
         for seed in range(2000):
-            run = Run(3, 4)
+            run = Run(3, 4, seed=seed)
             run.oversized_stages = dict.fromkeys(claimant_ids, (0, 2))
             run.remove_workers(range(8, 12))
             run.advance_time(100, seed)

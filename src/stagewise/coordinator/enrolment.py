@@ -8,6 +8,7 @@ from stagewise.protocol.trusted import Application
 from stagewise.storage.ledger_state import LedgerState
 
 MAX_ENROLMENT_SIZE = 1024
+DRAW_KEY_BITS = 32
 
 
 def create_identities(
@@ -41,7 +42,13 @@ def create_identities(
         invitation_ids.add(invitation_id)
         worker_id = first_id + len(identities)
         identities[key] = WorkerIdentity(
-            worker_id, stage_index, key, invitation_id, application.name, is_pinned
+            worker_id,
+            stage_index,
+            key,
+            invitation_id,
+            application.name,
+            is_pinned,
+            draw_key=0 if is_pinned else generator.getrandbits(DRAW_KEY_BITS),
         )
         if len(identities) == MAX_ENROLMENT_SIZE:
             break

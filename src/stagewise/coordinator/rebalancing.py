@@ -3,15 +3,18 @@
 The slowest stage sets the pace. journal/rebalancing.md has the measurements behind these rules.
 """
 
+import itertools
 import math
 import random
 import statistics
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from blake3 import blake3
+
 from stagewise.coordinator.guests import collect_oversized_stages, plan_guest_moves
 from stagewise.protocol.rate import compute_mean_uplink
-from stagewise.protocol.records import WorkerMove
+from stagewise.protocol.records import WorkerIdentity, WorkerMove
 from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
 
@@ -39,6 +42,8 @@ class WorkerCensus:
         """The live workers that moved since the last commit, and have not connected again."""
         self.overdue_ids: set[int] = set()
         """The workers whose download has exceeded its timeout."""
+        self.unseen_ids: set[int] = set()
+        """The workers from before this census that count, although they may have left long ago."""
         self.move_count = 0
         self.recent_move_count = 0.0
         """Like `move_count`, and it falls by 1 in `MOVE_DECAY_SECONDS`."""
@@ -72,6 +77,8 @@ class WorkerCensus:
         self.recent_move_count = max(0.0, self.recent_move_count - decay)
         self._forget_missing_workers(ledger, now, arrival_seconds)
         self._follow_guests(ledger.guest_assignments)
+        if not self.weights:
+            self.unseen_ids = set(ledger.workers)
         counted_ids = []
         for stage_index, report in enumerate(reports):
             worker_ids = sorted(ledger.list_assigned_workers(stage_index))
@@ -86,6 +93,7 @@ class WorkerCensus:
                             deadlines[worker_id] = max(deadlines[worker_id], now + timeout_seconds)
             for worker in _list_online_workers(ledger, stage_index, report):
                 self.expected_ids.discard(worker.worker_id)
+                self.unseen_ids.discard(worker.worker_id)
                 self._deadlines[worker.worker_id] = now + timeout_seconds
                 if worker.state == "downloading":
                     deadline = now + DOWNLOAD_TIMEOUT_RATIO * timeout_seconds
@@ -99,6 +107,7 @@ class WorkerCensus:
         self.ready_ids = {
             key for keys in counted_ids for key in keys if self._ready_deadlines[key] > now
         }
+        self.unseen_ids.intersection_update(itertools.chain.from_iterable(counted_ids))
         self.overdue_ids = {key for key, end in self._download_deadlines.items() if end <= now}
         self.weights = self._weigh_workers(counted_ids)
 
@@ -197,7 +206,7 @@ def plan_moves(
 ) -> tuple[WorkerMove, ...]:
     """Fill each short stage from the largest ones, which keep `min_count` workers and a quorum.
 
-    A donor's workers are drawn uniformly from all that are enrolled, until one has the weights.
+    The donors' enrolled workers move in the order of their ranks, until one has the weights.
     No worker can therefore keep its vote by being slow, absent, a suspect or short of memory.
     """
     if guest_moves := plan_guest_moves(ledger, reports, census.returned_ids, generator):
@@ -211,8 +220,8 @@ def plan_moves(
     for stage in stages:
         stage.is_short = stage.is_stalled or stage.capacity < threshold
     targets = [stage for stage in stages if stage.is_short]
-    # Workers can fake a shortage, so they could repeat the draw until it gives them a quorum.
-    remaining_count = len(ledger.workers) - census.move_count
+    # Workers can fake a shortage, and each move costs a download.
+    remaining_count = 0 if census.unseen_ids else len(ledger.workers) - census.move_count
     # They can fake a stall too. That budget refills, because a real stall must end.
     stall_budget = MAX_RECENT_MOVES_PER_WORKER * len(ledger.workers) - census.recent_move_count
     moves: list[WorkerMove] = []
@@ -223,9 +232,8 @@ def plan_moves(
         if not (donors and is_allowed and _can_receive(target, min_count)):
             targets.remove(target)
             continue
-        shuffled = generator.sample(donors, len(donors))
-        donor = max(shuffled, key=lambda stage: (stage.exceeds_quorum, stage.capacity))
-        moves += _draw_moves(donor, target, census, oversized_stages, generator)
+        donors = _select_donors(ledger, donors, target.index)
+        moves += _draw_moves(ledger, donors, target, census, oversized_stages)
         remaining_count -= 1
         stall_budget -= 1
     return tuple(moves)
@@ -290,17 +298,41 @@ def _can_receive(target: _StagePlan, probe_count: int) -> bool:
     return pending_count < probe_count and target.expected_count < limit
 
 
+def _select_donors(
+    ledger: LedgerState, donors: list[_StagePlan], target_index: int
+) -> list[_StagePlan]:
+    """Return those that have workers of the target's own, or else the largest."""
+    donors = [stage for stage in donors if stage.exceeds_quorum] or donors
+    max_capacity = max(stage.capacity for stage in donors)
+    return [
+        stage
+        for stage in donors
+        if any(ledger.workers[key].first_stage_index == target_index for key in stage.movable_ids)
+    ] or [stage for stage in donors if stage.capacity == max_capacity]
+
+
+def _compute_rank(worker: WorkerIdentity, stage_index: int) -> tuple[bool, bytes]:
+    """A stage first takes back its own workers, and then others in a fixed random order.
+
+    Workers can fake a shortage. With a new draw for each, they could repeat it until it suits them.
+    """
+    seed = f"{worker.draw_key}/{worker.invitation_id}/{stage_index}"
+    return worker.first_stage_index != stage_index, blake3(seed.encode()).digest()
+
+
 def _draw_moves(
-    donor: _StagePlan,
+    ledger: LedgerState,
+    donors: Sequence[_StagePlan],
     target: _StagePlan,
     census: WorkerCensus,
     oversized_stages: Mapping[int, Sequence[int]],
-    generator: random.Random,
 ) -> list[WorkerMove]:
     """Move workers up to the first with the weights. One that lacks the memory stays as a guest."""
     moves = []
-    while True:
-        worker_id = donor.movable_ids.pop(generator.randrange(len(donor.movable_ids)))
+    candidates = [(worker_id, donor) for donor in donors for worker_id in donor.movable_ids]
+    candidates.sort(key=lambda item: _compute_rank(ledger.workers[item[0]], target.index))
+    for worker_id, donor in candidates:
+        donor.movable_ids.remove(worker_id)
         report = donor.online.get(worker_id)
         record = report.record if report else b""
         if can_move := target.index not in oversized_stages.get(worker_id, ()):
@@ -319,7 +351,8 @@ def _draw_moves(
                 target.expected_count += 1
         if worker_id in donor.usable_ids:
             donor.usable_ids.remove(worker_id)
-            return moves
+            break
+    return moves
 
 
 def _list_online_workers(

@@ -68,6 +68,10 @@ class WorkerIdentity(msgspec.Struct, frozen=True):
     """Untrusted text, as of the enrolment. `LedgerState.get_worker_name` has the current name."""
     is_pinned: bool = True
     """Whether its invitation names a stage. Release 0.3.0 did not record it: see `Unpinning`."""
+    draw_key: int = 0
+    """Secret from the worker. It fixes the worker's rank among those that may move to a stage."""
+    first_stage_index: int | None = None
+    """Of its enrolment, once it has moved."""
 
     def needs_unpinning(self, invitation_id: str, stage_index: int | None) -> bool:
         """Return whether an invitation with these fields shows that `is_pinned` is wrong."""

@@ -278,6 +278,8 @@ class LedgerState(LedgerContents):
     def _move_worker(self, move: WorkerMove) -> None:
         previous = self.workers[move.worker_id]
         worker = msgspec.structs.replace(previous, stage_index=move.stage_index)
+        if worker.first_stage_index is None:
+            worker = msgspec.structs.replace(worker, first_stage_index=previous.stage_index)
         self._store_worker(worker)
         self.eligible_worker_ids[previous.stage_index].remove(worker.worker_id)
         self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
