@@ -31,6 +31,7 @@ A seed fixes the procedures and the interruptions, but not how many steps commit
 | Release 0.6.0, without interruptions | 8 | 7 | The next phase omitted steps (3), a pending removal applied (2), the restore below (1), and a mistake of the model (1) |
 | With the other fixes | 16 | 1 | [A restore on the verifier of a pending removal](restore-on-a-leaving-verifier.md) |
 | With that fix | 33 | 0 | |
+| With the range below | 17 | 0 | |
 
 The model's mistake was a next phase after a rollback to step 0. It showed a bug in the new second export, which would have failed after the run had ended.
 
@@ -38,4 +39,4 @@ A separate sweep interrupted `init --keep-workers` at each of its first 167 effe
 
 ## Wrong guess
 
-That `init --keep-workers` has about 130 effects. The sweep showed over 166, so the seeds above never reached its last writes. The range is now 200.
+That `init --keep-workers` has about 130 effects. The sweep showed over 166, so the first 49 runs never reached its last writes. The range is now 200.
