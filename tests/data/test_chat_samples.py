@@ -163,3 +163,26 @@ def test_overwritten_index_is_refused(tmp_path, monkeypatch, file_limit, is_trun
     index.write_bytes(other.read_bytes()[: 50 if is_truncated else None])
     with pytest.raises(DataError, match=r"a\.idx was modified"):
         sampler.get_samples([0])
+
+
+@pytest.mark.parametrize("repeated_roles", [[0], [1], [0, 1]], ids=["prompt", "reply", "both"])
+def test_conversation_is_a_near_duplicate_only_with_its_prompt_and_its_reply(
+    tmp_path, repeated_roles
+):
+    generator = random.Random(0)
+    pairs = [[generator.randbytes(40).hex() for _ in range(2)] for _ in range(40)]
+    conversations = [
+        [
+            (pair[role] if role in repeated_roles else generator.randbytes(40).hex()) + str(index)
+            for role in range(2)
+        ]
+        for index, pair in enumerate(pairs * 20)
+    ]
+    write_chat_tokenizer(tmp_path / "tokenizer")
+    files = [write_conversations(tmp_path / "chat.jsonl", conversations)]
+    tokenizer, path = load_tokenizer(str(tmp_path / "tokenizer")), tmp_path / "chat.bin"
+    prepare_token_file(files, ReadOptions("chat", "messages"), tokenizer, path)
+    (fraction,) = (
+        create_masked_sampler(path, sequence_length=256).estimate_duplicated_fractions().values()
+    )
+    assert fraction == (len(repeated_roles) == 2)

@@ -202,6 +202,19 @@ def test_near_duplicates_in_a_removed_source_are_remembered(
     assert list_ngrams(held_out).isdisjoint(list_ngrams(removed))
 
 
+def test_start_after_an_upgrade_records_the_near_duplicates(tmp_path):
+    kept, removed = np.split(np.random.default_rng(0).integers(1, 1000, (4000, 20)), [3500])
+    removed[:, 1:] = kept[:500, :-1]
+    run, paths = Run(), [write_corpus(tmp_path, documents) for documents in (kept, removed)]
+    version = Sampler(config := create_config(*paths)).version
+    released = [replace(x, duplicate_keys=(), max_checked_key=None) for x in version.summaries]
+    run.record_version(replace(version, summaries=tuple(released)))
+    run.commit_step()
+    run.start_coordinator(config, 0)
+    held_out = read_held_out_part(run.train_revision(create_config(paths[0])))
+    assert list_ngrams(held_out).isdisjoint(list_ngrams(removed))
+
+
 @pytest.mark.parametrize("document_length", [3, 30])
 def test_small_source_holds_out_no_document_on_which_another_trains(tmp_path, document_length):
     documents = np.random.default_rng(0).integers(1, 1000, (5000, document_length))

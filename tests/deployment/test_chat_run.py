@@ -8,10 +8,13 @@ import numpy as np
 import pytest
 import torch
 import transformers
+from msgspec.structs import replace
 
-from stagewise.data.checks import describe_missing_part, find_run_tokenizer
+from stagewise.data.checks import count_known_tokens, describe_missing_part, find_run_tokenizer
+from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.model.labels import DOCUMENT_START_FLAG
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.data.corpora import (
     CHAT_TEMPLATE,
@@ -194,6 +197,37 @@ def test_new_tokens_in_the_padding_start_at_the_mean(root, added_count):
     if len(tokenizer) <= ROW_COUNT:
         exact = transformers.AutoModelForCausalLM.from_pretrained(root / "exact")
         assert torch.equal(exact.lm_head.weight, expected.lm_head.weight)
+
+
+def test_no_row_counts_as_new_unless_the_trained_tokenizer_is_known(tmp_path):
+    config = create_config(write_chat_token_file(tmp_path))
+    version = Sampler(config).version
+    assert count_known_tokens(config, (), [version]) == 300
+    foreign = replace(version, has_foreign_tokens=True)
+    assert count_known_tokens(config, (), [foreign, version]) is None
+    assert count_known_tokens(config, (), [version.add_history(foreign)]) is None
+    (directory := tmp_path / "moved").mkdir()
+    (directory / "README.md").write_text("The token files have moved.")
+    assert count_known_tokens(create_config(directory), (), [version]) is None
+
+
+def test_text_does_not_end_with_the_token_that_ends_a_turn(root):
+    config = RunDirectory(root / "run").read_config()
+    config = replace(config, data=replace(config.data, sources=config.data.sources[:1]))
+    (root / "checkpoint/tokenizer_config.json").write_text('{"eos_token": "<s>"}')
+    trained = [Sampler(config).version]
+    assert trained[0].end_token_ids == (1,)
+    assert find_run_tokenizer(config, (), trained).end_token_id == 0
+
+
+@pytest.mark.parametrize("is_mask_recorded", [True, False])
+def test_evaluate_masks_like_the_conversations_of_the_run(root, is_mask_recorded):
+    config = RunDirectory(root / "run").read_config()
+    recorded = replace(Sampler(config).version, masks_documents=is_mask_recorded)
+    np.save(root / "other.npy", np.arange(300))
+    for name in ("other.npy", "data/text.bin"):
+        samples = read_evaluation_samples(str(root / name), 4, config, recorded, lambda: None)
+        assert (samples[:, 0] & DOCUMENT_START_FLAG).all()
 
 
 def test_step_without_a_counted_token_has_no_loss(tmp_path):

@@ -100,11 +100,17 @@ def find_run_tokenizer(
     )
     text_ids = [item.end_token_id for item in metadata if not item.counted_token_count]
     end_token_ids = (trained[-1].end_token_ids if trained else ()) or text_ids
-    if preferred_ids := [
-        key for key in (*text_ids, tokenizer.end_token_id, *end_token_ids) if key in end_token_ids
-    ]:
-        tokenizer.end_token_id = preferred_ids[0]
+    # The token that ends a turn of a conversation ends no text.
+    has_turns = len(text_ids) < len(metadata) or bool(trained and trained[-1].chat_template_hashes)
+    candidate_ids = (*text_ids, default.end_token_id, *(() if has_turns else end_token_ids))
+    preferred_ids = (key for key in candidate_ids if key in end_token_ids)
+    tokenizer.end_token_id = next(preferred_ids, default.end_token_id)
     return tokenizer
+
+
+def has_conversations(config: RunConfig) -> bool:
+    """Omits the token files that have been moved or deleted."""
+    return any(item.counted_token_count for item in _read_all_metadata(config))
 
 
 def find_missing_token(trained: Sequence[DataVersion], tokenizer: Tokenizer) -> int | None:
@@ -131,23 +137,35 @@ def describe_missing_part(
 
 
 def count_known_tokens(
-    config: RunConfig, text_paths: Container[str], recorded: DataVersion | None
+    config: RunConfig, text_paths: Container[str], trained: Sequence[DataVersion]
 ) -> int | None:
-    """Returns the ID from which no token has been trained, or None if that is unknown."""
-    if recorded and (
-        recorded.has_foreign_tokens or len(recorded.added_token_hashes) >= MAX_ADDED_TOKEN_COUNT
+    """Returns the ID from which no token has been trained, or None if that is unknown.
+
+    `trained` has the last version of this run and of each earlier phase.
+    """
+    if any(
+        item.has_foreign_tokens or len(item.added_token_hashes) >= MAX_ADDED_TOKEN_COUNT
+        for item in trained
     ):
         return None
-    counts = [item.vocabulary_size for item in _read_all_metadata(config) if item.vocabulary_size]
-    if config.model.checkpoint is not None or not counts:
+    sizes = [
+        (item.tokenizer_fingerprint, item.vocabulary_size)
+        for item in _read_all_metadata(config)
+        if item.vocabulary_size
+    ]
+    if config.model.checkpoint is not None or not sizes:
         with contextlib.suppress(CheckpointError, DataError):
             if config.model.checkpoint is None:
                 tokenizer = find_run_tokenizer(config, text_paths)
             else:
                 tokenizer = load_checkpoint_tokenizer(config.model.checkpoint)
-            counts = [tokenizer.vocabulary_size] if tokenizer else []
-    added_counts = [key + 1 for key, _ in recorded.added_token_hashes] if recorded else []
-    return max(counts + added_counts) if counts else None
+            sizes = [(tokenizer.fingerprint, tokenizer.vocabulary_size)] if tokenizer else []
+    # The files at a source's path need not be those on which the weights have trained.
+    fingerprints = {item.known_tokenizer_fingerprint for item in trained} - {""}
+    if not sizes or len(fingerprints.union(fingerprint for fingerprint, _ in sizes)) > 1:
+        return None
+    added_ids = [key for item in trained for key, _ in item.added_token_hashes]
+    return max(*(size for _, size in sizes), max(added_ids, default=0) + 1)
 
 
 def match_data_tokenizer(

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from stagewise.config import DataConfig, DataSource, RunConfig, TrainingConfig
-from stagewise.data.checks import check_source_files, check_tokenizers
+from stagewise.data.checks import check_source_files, check_tokenizers, has_conversations
 from stagewise.data.directory_contents import check_mixed_splits
 from stagewise.data.documents import ReadOptions, find_document_files
 from stagewise.data.errors import DataError
@@ -32,8 +32,11 @@ def read_evaluation_samples(
     data = replace(
         config.data, sources=sources, validation_fraction=0, reader_version=reader_version
     )
-    if data.mask_documents == "auto":  # The run's sources decide, and not the corpus.
-        data = replace(data, mask_documents=bool(recorded and recorded.masks_documents))
+    # The run's sources decide, and not the corpus.
+    is_masked = data.mask_documents is True or (
+        data.mask_documents == "auto"
+        and (bool(recorded and recorded.masks_documents) or has_conversations(config))
+    )
     config, token_files = replace(config, data=data, training=TrainingConfig()), {}
     check_mixed_splits(path, check_source_files(path, config))
     with tempfile.TemporaryDirectory() as directory:
@@ -47,6 +50,7 @@ def read_evaluation_samples(
             files = find_document_files(path, ReadOptions())[0]
             prepare_token_file(files, ReadOptions(), tokenizer, token_files[path])
         sampler = Sampler(config, token_files)
+        sampler.version = replace(sampler.version, masks_documents=is_masked)
         check_tokenizers(config, sampler.sources[0].shards)
         if recorded is not None:
             check_tokenizer(recorded, sampler.version)

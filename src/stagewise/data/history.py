@@ -54,7 +54,8 @@ def extend_periods(
 
     extended = list(map(complete_period, periods))
     if periods and periods[-1].version.revision == version.revision:
-        extended[-1] = replace(extended[-1], version=version)
+        summaries = _add_duplicates(extended[-1].summaries, version)
+        extended[-1] = replace(extended[-1], version=version, summaries=summaries)
     else:
         if version.summaries:
             summaries = _inherit_splits(version, list_trained_mixtures(extended, step_count))
@@ -137,6 +138,15 @@ def _migrate_summaries(
         sample = ReleasedSample(sequence_length, recorded.trained_passages)
         summaries[0] = replace(summaries[0], released_sample=sample)
     return tuple(summaries)
+
+
+def _add_duplicates(summaries: MixtureSummary, version: DataVersion) -> MixtureSummary:
+    """Return `summaries` with the fields of `version` that release 0.6.0 did not record."""
+    names = "duplicate_keys", "max_checked_key", "vocabulary_size", "max_added_word_id"
+    fields = {
+        item.source_id: {name: getattr(item, name) for name in names} for item in version.summaries
+    }
+    return tuple(replace(item, **fields.get(item.source_id, {})) for item in summaries)
 
 
 def _complete_summaries(period: DataPeriod, known: dict[str, SourceSummary]) -> DataPeriod:

@@ -47,7 +47,7 @@ def find_near_duplicates(texts: Sequence[HeldOutText], scans: Sequence[Scan]) ->
     index = _PassageIndex(
         np.concatenate([hashes for hashes, _ in passages]),
         np.concatenate(
-            [text.segments["key"][item[1]] for text, item in zip(texts, passages, strict=True)]
+            [text.segments["key"][item[1] // 2] for text, item in zip(texts, passages, strict=True)]
         ),
         length,
     )
@@ -58,12 +58,16 @@ def find_near_duplicates(texts: Sequence[HeldOutText], scans: Sequence[Scan]) ->
             is_shared |= index.mark_shared_passages(shard, part)
     results = []
     for text, (hashes, indices) in zip(texts, passages, strict=True):
-        counts = np.bincount(indices, minlength=len(text.segments))
         weights = is_shared[index.hashes.searchsorted(hashes)]
-        shared_counts = np.bincount(indices, weights, len(text.segments))
+        counts, shared_counts = (
+            np.bincount(indices, item, 2 * len(text.segments)).reshape(-1, 2)
+            for item in (None, weights)
+        )
+        # Distinct conversations can share either their prompts or their replies.
+        is_copy = (shared_counts >= MIN_SHARED_FRACTION * counts).all(1)
         # A small source holds out keys that the scans of the others have not looked for.
         is_unscanned = text.segments["key"] >= min(scan.key_limit for scan in scans)
-        is_duplicate = np.where(counts, shared_counts >= MIN_SHARED_FRACTION * counts, is_unscanned)
+        is_duplicate = np.where(counts.any(1), is_copy, is_unscanned)
         results.append(text.segments["key"][is_duplicate])
     return results
 
@@ -77,9 +81,11 @@ def _choose_passage_length(tokens: np.ndarray, corpus_token_count: int) -> int:
 
 
 def _sample_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.ndarray, ...]:
-    """Return the hash and the segment index of each passage that decides about its segment."""
+    """Return the hash and the part index of each passage that decides about its segment.
+
+    Segment `i` has the part `2 * i` for its prompts, and `2 * i + 1` for its counted tokens.
+    """
     ends = text.find_passage_ends(length)
-    ends = ends[mark_counted(text.tokens[ends])]  # Conversations may share their prompts.
     buffers = np.zeros((3, len(text.tokens)), np.uint64)
     hashes = hash_chunk(text.tokens, buffers, length)[2][ends - (length - 1)]
     hashes, ends = hashes[hashes <= max_hash], ends[hashes <= max_hash]
@@ -90,7 +96,7 @@ def _sample_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.
     # Unrelated documents also share the passages that only begin or end in a template.
     first, last = (template_ends.searchsorted(ends + shift) for shift in (1 - length, length))
     selected = first_indices[(first == last)[first_indices]]
-    return hashes[selected], indices[selected]
+    return hashes[selected], 2 * indices[selected] + mark_counted(text.tokens[ends[selected]])
 
 
 class _PassageIndex:

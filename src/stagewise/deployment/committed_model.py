@@ -184,7 +184,9 @@ class CommittedModel:
             )
         new_token_ids, is_explicit = range(0), tokenizer is not None
         if tokenizer is not None and shape_changes is not None:
-            known_count = count_known_tokens(self.config, self._text_token_files, self._data)
+            lineage = read_lineage(self._run_directory, self._run_directory.read_config())
+            versions = [*lineage.versions, *filter(None, [self._data])]
+            known_count = count_known_tokens(self.config, self._text_token_files, versions)
             new_token_ids = range(
                 known_count or tokenizer.vocabulary_size, tokenizer.vocabulary_size
             )

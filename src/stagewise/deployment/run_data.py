@@ -73,7 +73,7 @@ def publish_data(
 def extend_lineage(source: RunDirectory, state: LedgerState, step_count: int) -> Lineage:
     """Return the lineage of a run that starts from `source` after `step_count` steps."""
     config, periods = source.read_config(), state.get_data_periods(step_count)
-    if state.data and not state.data.summaries:  # The files supply what an earlier release omitted.
+    if state.data and not state.data.is_complete:  # The files supply the rest.
         with contextlib.suppress(CheckpointError, DataError):
             if (version := open_sampler(source, config).version).is_same_data(state.data):
                 periods = state.plan_data_periods(version, step_count)

@@ -97,7 +97,7 @@ class DataVersion(msgspec.Struct, frozen=True):
     added_token_hashes: tuple[tuple[int, int], ...] = ()
     """The ID and the hash of the text of the added tokens with the lowest IDs."""
     earlier_tokenizer_fingerprint: str = ""
-    """In a ledger's state, this and the two fields above also cover the earlier revisions."""
+    """In a ledger's state, this and the three fields above also cover the earlier revisions."""
     chat_template_hashes: tuple[str, ...] = ()
     """Of the templates that rendered its conversations."""
     masks_documents: bool = False
@@ -114,11 +114,17 @@ class DataVersion(msgspec.Struct, frozen=True):
     def known_tokenizer_fingerprint(self) -> str:
         return self.tokenizer_fingerprint or self.earlier_tokenizer_fingerprint
 
+    @property
+    def is_complete(self) -> bool:
+        """Whether it has the fields that releases up to 0.6.0 did not record."""
+        return bool(self.summaries) and self.summaries[0].max_checked_key is not None
+
     def add_history(self, previous: "DataVersion") -> "DataVersion":
         """Return this version with what later revisions must also respect of `previous`."""
         added_tokens = sorted({*previous.added_token_hashes, *self.added_token_hashes})
         return msgspec.structs.replace(
             self,
+            has_foreign_tokens=self.has_foreign_tokens or previous.has_foreign_tokens,
             encoding_hash=self.encoding_hash or previous.encoding_hash,
             added_token_hashes=tuple(added_tokens[:MAX_ADDED_TOKEN_COUNT]),
             earlier_tokenizer_fingerprint=previous.known_tokenizer_fingerprint,
@@ -135,7 +141,8 @@ class DataVersion(msgspec.Struct, frozen=True):
         """Return whether this version changes the revision, or completes the record of it."""
         if recorded is None or self.revision > recorded.revision:
             return True
-        return bool(self.sources) and not recorded.summaries and self.is_same_data(recorded)
+        is_partial = not recorded.summaries or (self.is_complete and not recorded.is_complete)
+        return bool(self.sources) and is_partial and self.is_same_data(recorded)
 
 
 class DataPeriod(msgspec.Struct, frozen=True):

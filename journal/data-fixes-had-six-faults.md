@@ -1,0 +1,15 @@
+# Six faults in the fixes of the data path
+
+Found by a model tester who read those fixes and tried to break them. None was in a release.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `init --from-run --tokenizer` reset trained rows to the mean: a loss of 5.82 for 4.02 | With the token files moved, a remaining README made the source look like text, whose 256 bytes then counted as all the trained tokens. And only the last revision said whether another tool's files had been trained on. | A tokenizer's size counts only if the ledger has its fingerprint. That flag is carried over revisions and phases. | `no_row_counts_as_new` |
+| After chat fine-tuning, `evaluate --data` ended text with the token that ends a turn: 3.86 for 3.30 | The recorded end tokens include those of conversations. | If the data has conversations, text gets the end token of the run's text, or else the tokenizer's. | `ends_a_turn` |
+| Under `"auto"`, `evaluate --data` refused a file without boundaries | It resolved the value to `true`, which is the strict setting. | It sets the mask on its sampler. | `masks_like_the_conversations` |
+| A masked run of 0.6.0 that changed to `"auto"` lost the mask there: 3.52 for 2.72 | Its ledger does not record the mask. | The run's token files count too, and the next start completes the record. | The same |
+| The held-out loss of a classification task was 0.06 for 0.41 | A conversation was judged by its replies alone. Frequent labels counted as a template and stayed, and every rare one was a "duplicate". | Both the prompts and the replies must recur. | `only_with_its_prompt_and_its_reply` |
+| An upgraded run that then removed its duplicates held out their originals | Its ledger had no list of them, and nothing completed it. | The first start records the list. | `after_an_upgrade` |
+
+The fifth was a wrong guess of the design: I had thought about conversations that share a long prompt, and not about those that share a reply. The tests are in `tests/deployment/test_chat_run.py`,
+`tests/data/test_chat_samples.py` and `tests/data/test_held_out.py`. The first start of a run of 0.6.0 now writes its data record again, about 100 KB.
