@@ -56,7 +56,7 @@ def test_flush_leaves_all_records_in_the_main_file(tmp_path):
         file.append(0, ENTRIES[:1])
         shutil.copytree(tmp_path / "running", killed := tmp_path / "killed")
     flush_ledger(killed)
-    assert [path.name for path in killed.iterdir()] == [LEDGER_FILE_NAME]
+    assert [path.name for path in killed.iterdir() if path.stat().st_size] == [LEDGER_FILE_NAME]
     assert read_state(killed).run_id == "run"
 
 

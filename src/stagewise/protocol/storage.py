@@ -130,6 +130,16 @@ class AppendResult(Message, frozen=True):
     """As in the mirror's run file. Omitted together with `location`."""
 
 
+class GetDiskDelay(Message, frozen=True):
+    """Coordinator to mirror. It overtakes all other requests. The reply is `DiskDelay`."""
+
+
+class DiskDelay(Message, frozen=True):
+    """The age of the oldest unfinished operation on the mirror's log, or 0 without one."""
+
+    seconds: float
+
+
 class ReadEntries(Message, frozen=True):
     """Coordinator to mirror: one batch of entries from index `start`. The reply is `Entries`."""
 
@@ -230,5 +240,12 @@ class IntactStages(Message, frozen=True):
     stage_indices: tuple[int, ...]
 
 
-MIRROR_REQUESTS = (GetMirrorStatus, RequestPromise, AppendEntries, ReadEntries, GetLedgerState)
+MIRROR_REQUESTS = (
+    GetMirrorStatus,
+    RequestPromise,
+    AppendEntries,
+    ReadEntries,
+    GetLedgerState,
+    GetDiskDelay,
+)
 BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk, GetBlobProgress, LeaseBlobs, ListBlobs)

@@ -34,6 +34,7 @@ from stagewise.storage.completeness import (
     has_current_copy,
     has_receipts,
 )
+from stagewise.storage.disk_probe import DiskProbe
 from stagewise.storage.entry import parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
@@ -417,42 +418,58 @@ class Election:
         for membership in self._chain.list_memberships():
             self._peers.add_verifiers(membership.verifiers)
         names = names or list_members(self._get_quorums())
-        errors = dict.fromkeys(names, "no reply")
+        errors: dict[str, str] = {}
+        disks = {name: DiskProbe(self._peers, name, self._failover_seconds) for name in names}
         refusing_names: list[str] = []
         loop = asyncio.get_running_loop()
 
         async def poll_mirror(name: str) -> None:
+            probes = asyncio.create_task(disks[name].repeat_requests())
             try:
                 status = await self._peers.call(name, request, MirrorStatus, LEDGER_CHANNEL)
                 if conflict := self._witnesses.describe_run_file_conflict(status):
                     errors[name] = conflict
                     return
                 statuses[name] = status
-                del errors[name]
                 if status.location is not None:
                     self._set_location(name, status.location, statuses.keys())
             except (OSError, RequestError) as error:
                 errors[name] = str(error)
                 if isinstance(error, RequestError) and error.code == STALE_EPOCH_CODE:
                     refusing_names.append(name)
+            finally:
+                probes.cancel()
+
+        def is_awaiting_disk() -> bool:
+            min_time = loop.time() - self._failover_seconds
+            pending_names = disks.keys() - statuses - errors.keys()
+            is_busy = any(disks[name].busy_time >= min_time for name in pending_names)
+            return is_busy and not (refusing_names or self._is_certain(statuses))
 
         deadline = loop.time() + REQUEST_TIMEOUT_FACTOR * self._failover_seconds
         tasks = [asyncio.create_task(poll_mirror(name)) for name in names]
         try:
-            while (
-                pending := [task for task in tasks if not task.done()]
-            ) and loop.time() < deadline:
+            while pending := [task for task in tasks if not task.done()]:
+                if loop.time() >= deadline:
+                    if not is_awaiting_disk():
+                        break
+                    deadline = loop.time() + self._failover_seconds
                 done, _ = await asyncio.wait(
                     pending, timeout=deadline - loop.time(), return_when=asyncio.FIRST_COMPLETED
                 )
                 if not done:
-                    break
+                    deadline = loop.time()
+                    continue
                 factor = self._get_wait_factor(statuses, len(refusing_names), needs_all_replies)
                 deadline = min(deadline, loop.time() + factor * self._failover_seconds)
         finally:
             for task in tasks:
                 task.cancel()
-        return dict(statuses), errors
+        return dict(statuses), {
+            name: errors.get(name) or disk.description or "no reply"
+            for name, disk in disks.items()
+            if name not in statuses
+        }
 
     def _set_location(self, name: str, location: NodeLocation, replied: Container[str]) -> None:
         """After a reboot, an earlier report from the same machine would look like a second one."""

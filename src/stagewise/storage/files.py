@@ -35,6 +35,7 @@ def flush_ledger(directory: Path) -> None:
     with suppress(LogDamagedError, OSError), closing(LedgerFile(directory)) as file:
         if file.path.exists():
             file.get_length()  # Closing the last connection runs the checkpoint.
+            file.close_with_empty_wal()
 
 
 def read_state(directory: Path) -> LedgerState:

@@ -17,8 +17,10 @@ from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.storage import (
     AppendEntries,
     AppendResult,
+    DiskDelay,
     EncodedLedgerState,
     Entries,
+    GetDiskDelay,
     GetLedgerState,
     GetMirrorStatus,
     LedgerPosition,
@@ -80,7 +82,8 @@ class LedgerMirror:
         self._incarnation = host.random.getrandbits(63)
         self._is_current = False
         self._accepted_epoch = 0
-        self._is_loaded = False
+        self._is_loaded = self._needs_sync = False
+        """After a failed sync, the reloaded log can have entries that are not durable."""
         self._leader: str | None = None
         self._leader_location_hash = ""
         self._leader_contact_time = 0.0
@@ -169,13 +172,15 @@ class LedgerMirror:
 
     async def handle_request(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
+        if isinstance(message, GetDiskDelay):
+            return DiskDelay(self._log.get_delay_seconds())
         async with self._lock:
             try:
                 return await self._handle_with_repair(message)
             except LedgerConflictError as error:
                 raise self._report_failure("ledger_conflict", error) from None
             except OSError as error:
-                self._is_loaded = False
+                self._is_loaded, self._needs_sync = False, True
                 raise self._report_failure("disk_error", error) from None
             finally:
                 self._report_change()
@@ -267,8 +272,9 @@ class LedgerMirror:
     async def _append_entries(self, request: AppendEntries) -> AppendResult:
         self._check_epoch(request.epoch, self._promise.epoch)
         promise = Promise(request.epoch, request.coordinator, self._promise.is_voter)
-        if promise != self._promise:
+        if promise != self._promise or self._needs_sync:
             await self._save_promise(promise)
+            self._needs_sync = False
         matched_length, unmatched_receipt = self._chain.confirmed_length, None
         if await self._chain.has_prefix(request.start, request.previous_hash):
             await self._chain.extend(parse_entries(request.start, request.entries))

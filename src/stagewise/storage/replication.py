@@ -26,6 +26,7 @@ from stagewise.protocol.records import Record
 from stagewise.protocol.storage import AppendEntries, AppendResult
 from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.chain import Chain
+from stagewise.storage.disk_probe import PROBE_FACTOR, DiskProbe
 from stagewise.storage.election import ElectionResult
 from stagewise.storage.entry import Entry, create_entry
 from stagewise.storage.errors import LeadershipLostError, RecordError, StorageError
@@ -56,6 +57,7 @@ class _Follower:
     """The leader's view of one mirror."""
 
     name: str
+    disk: DiskProbe
     next_index: int
     reply_time: float
     incarnation: int | None
@@ -136,6 +138,7 @@ class Replicator:
         self._followers = [
             _Follower(
                 mirror_name,
+                DiskProbe(peers, mirror_name, cluster.failover_seconds),
                 next_index=chain.length,
                 reply_time=self._loop.time(),
                 incarnation=election.incarnations.get(mirror_name),
@@ -148,6 +151,7 @@ class Replicator:
             self._start_task(self._run_follower(follower))
         witnesses.is_leading = True
         self._start_task(self._scrub_log())
+        self._start_task(self._probe_disks())
         self._start_task(self._consult_witnesses())
         if shared_log is not None:
             self._start_task(self._check_shared_log())
@@ -242,9 +246,9 @@ class Replicator:
 
     def _describe_failure(self, follower: _Follower) -> str | None:
         is_silent = self._loop.time() - follower.reply_time > self._failover_seconds
-        return follower.error or (
-            "no reply" if is_silent else self._witnesses.describe_run_file_conflict(follower)
-        )
+        if is_silent:
+            return follower.error or follower.disk.description or "no reply"
+        return follower.error or self._witnesses.describe_run_file_conflict(follower)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task:
         task = asyncio.create_task(coroutine)
@@ -330,6 +334,19 @@ class Replicator:
             await asyncio.sleep(HEARTBEAT_FACTOR * self._failover_seconds)
             await self._chain.scrub_when_due()
 
+    async def _probe_disks(self) -> None:
+        """A mirror replies to `AppendEntries` after its sync, and no heartbeat overtakes that."""
+        interval_seconds = PROBE_FACTOR * self._failover_seconds
+        while True:
+            await asyncio.sleep(interval_seconds)
+            max_time = self._loop.time() - interval_seconds
+            late = (
+                item
+                for item in self._followers
+                if item.reply_time < max_time and not (item.error or self._is_released(item))
+            )
+            await asyncio.gather(*(item.disk.request_delay() for item in late))
+
     async def _check_shared_log(self) -> None:
         """Without appends, nothing else notices an emptied etcd. The next election refills it."""
         while True:
@@ -377,7 +394,7 @@ class Replicator:
 
     async def _monitor_leadership(self) -> None:
         def has_replied(follower: _Follower) -> bool:
-            return follower.reply_time >= min_time
+            return max(follower.reply_time, follower.disk.busy_time) >= min_time
 
         while True:
             await asyncio.sleep(HEARTBEAT_FACTOR * self._failover_seconds)
@@ -467,6 +484,7 @@ class Replicator:
         follower.is_current = result.is_current and follower.is_accepted
         follower.acknowledged_round, follower.has_conflict = round_number, False
         follower.reply_time, follower.error = self._loop.time(), None
+        follower.disk.description = None
         for other in self._followers:
             if not other.is_accepted and self._can_accept(other):
                 other.is_accepted = True

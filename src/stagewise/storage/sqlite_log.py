@@ -10,7 +10,7 @@ import sqlite3
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -55,6 +55,7 @@ class LedgerFile:
         self._connection: sqlite3.Connection | None = None
         self._descriptors: dict[Path, int] = {}
         """Of the file and its WAL. Closing one before the connection would drop SQLite's locks."""
+        self._needs_checkpoint = True
 
     def get_length(self) -> int:
         with self._use_connection() as connection:
@@ -127,9 +128,19 @@ class LedgerFile:
     def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
-            self._connection = None
+            self._connection, self._needs_checkpoint = None, True
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
+
+    def close_with_empty_wal(self) -> None:
+        """Leave a WAL, so that a copy of the directory overwrites that of an earlier copy.
+
+        SQLite would apply the earlier one to the later file.
+        """
+        self.close()
+        with suppress(OSError):
+            if self.path.exists():
+                Path(f"{self.path.resolve()}-wal").touch()
 
     @contextmanager
     def _use_connection(self) -> Iterator[sqlite3.Connection]:
@@ -180,6 +191,10 @@ class LedgerFile:
     def _begin_write(self, is_durable: bool) -> Iterator[sqlite3.Connection]:
         with self._use_connection() as connection:
             self._check_inodes()
+            if is_durable and self._needs_checkpoint:
+                # Linux marks the pages of a failed sync as clean, so only a rewrite stores them.
+                connection.executescript(_FLUSH_SCRIPT)
+                self._needs_checkpoint = False
             connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
             with connection:
                 connection.execute("BEGIN IMMEDIATE")
@@ -188,7 +203,10 @@ class LedgerFile:
 
 def _create_read_only_uri(path: Path) -> str:
     """Even a reader must create the WAL files, unless it declares that no writer exists."""
-    is_immutable = not os.access(path.parent, os.W_OK) and not Path(f"{path}-wal").exists()
+    wal_path = Path(f"{path}-wal")
+    is_immutable = not os.access(path.parent, os.W_OK) and not (
+        wal_path.exists() and (wal_path.stat().st_size or Path(f"{path}-shm").exists())
+    )
     return f"{path.as_uri()}?mode=ro&immutable={is_immutable:d}"
 
 
@@ -237,7 +255,7 @@ class SqliteLog:
         await self._run_in_thread(self._file.quarantine_file)
 
     async def close(self) -> None:
-        await self._run_in_thread(self._file.close)
+        await self._run_in_thread(self._file.close_with_empty_wal)
         self._executor.shutdown()
 
     async def _run_in_thread(self, function: Callable[..., Result], *args: object) -> Result:

@@ -13,6 +13,10 @@ HUNG_DISK_FACTOR = 15
 Result = TypeVar("Result")
 
 
+def format_disk_delay(seconds: float) -> str:
+    return f"a disk operation on the ledger has not finished in {seconds:.0f} s"
+
+
 class TimedLog:
     """A `LocalLog` that knows the age of its oldest unfinished operation."""
 
@@ -20,12 +24,14 @@ class TimedLog:
         self._log = log
         self._start_times: list[float] = []
 
+    def get_delay_seconds(self) -> float:
+        now = asyncio.get_running_loop().time()
+        return now - min(self._start_times, default=now)
+
     def describe_delay(self, min_seconds: float) -> str | None:
         """Describe an unfinished operation that is older than `min_seconds`, if there is one."""
-        now = asyncio.get_running_loop().time()
-        if (seconds := now - min(self._start_times, default=now)) <= min_seconds:
-            return None
-        return f"a disk operation on the ledger has not finished in {seconds:.0f} s"
+        seconds = self.get_delay_seconds()
+        return format_disk_delay(seconds) if seconds > min_seconds else None
 
     async def get_length(self) -> int:
         return await self._time_operation(self._log.get_length())
