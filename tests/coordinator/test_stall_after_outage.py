@@ -10,6 +10,7 @@ from stagewise.coordinator.attempt import Attempt
 from stagewise.protocol.records import Placement
 from stagewise.protocol.status import Stall
 from stagewise.protocol.trusted import Prepare, StageReport
+from stagewise.storage.blobs import BlobStore
 from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness
 from tests.verifier.test_worker_sessions import run_for_seconds, wait_forever
@@ -89,6 +90,24 @@ def test_slow_storage_on_a_single_verifier_names_that_verifier():
         return Attempt.find_stall(attempt, [StageReport(None, [], is_store_overdue=True)])
 
     assert asyncio.run(find_stall()).cause.startswith("the step is not stored on verifier-0 after")
+
+
+@pytest.mark.parametrize("role", ["owner", "backup"])
+def test_slow_storage_names_the_verifier_whose_disk_is_slow(monkeypatch, role):
+    write_blobs = BlobStore._write_blobs
+
+    async def write_after_delay(store, blobs):
+        if store._name == slow_name and blobs:
+            await asyncio.sleep(18)
+        await write_blobs(store, blobs)
+
+    with create_overlapped_harness() as harness:
+        harness.run_steps(5)
+        slow_name = getattr(harness.get_status().stages[0], role)
+        monkeypatch.setattr(BlobStore, "_write_blobs", write_after_delay)
+        run_for_seconds(harness, 12)
+        (cause,) = [item.cause for item in harness.get_status().stalls if item.stage_index == 0]
+        assert "not stored" in cause and slow_name in cause
 
 
 def test_slow_optimizer_in_the_first_step_is_no_stall(monkeypatch):

@@ -296,8 +296,9 @@ class Attempt:
                 report = reports[stage_index]
                 if isinstance(request, Prepare) and report and report.is_store_overdue:
                     placement = self._placements[stage_index]
-                    location = placement.backup and f"with a copy on {placement.backup}"
-                    location = location or f"on {placement.owner}"
+                    location = f"on {placement.owner}"
+                    if placement.backup and report.is_stored_locally:
+                        location = f"with a copy on {placement.backup}"
                     cause = f"the step is not stored {location} after {seconds:.0f} s"
                     return Stall(stage_index, cause)
         # Until the audits explain the removals, the previous refusal says more.

@@ -248,6 +248,8 @@ class StageReport(msgspec.Struct, frozen=True):
     """The replica that new workers download. Its ID looks like that of a pending snapshot."""
     usage: StageUsage | None = None
     relay_count: int = 0
+    is_stored_locally: bool = False
+    """The owner's own disk has the step of `is_store_overdue`."""
 
 
 class Capacity(msgspec.Struct, frozen=True):

@@ -90,6 +90,8 @@ class StageStorage:
         self._checkpoint_metadata: bytes | None = None
         self._settings_hash = hash_config(config)
         self._store_deadline = math.inf
+        self._step_blob_ids: list[BlobId] = []
+        """Those that `store_step` is replicating. Empty while it hashes or writes a snapshot."""
         self.delta_history: DeltaHistory | None = None
         """Of the logs that `load_state` has replayed. A lost owner may not have sent the last."""
 
@@ -98,6 +100,9 @@ class StageStorage:
 
     def is_store_overdue(self) -> bool:
         return asyncio.get_running_loop().time() > self._store_deadline
+
+    def is_stored_locally(self) -> bool:
+        return bool(self._step_blob_ids) and self._blobs.has_intact_blobs(self._step_blob_ids)
 
     def get_last_snapshot(self) -> BlobId | None:
         return self._written_snapshot.blob_id if self._written_snapshot else None
@@ -146,16 +151,19 @@ class StageStorage:
         self._store_deadline = asyncio.get_running_loop().time() + timeout_seconds
         try:
             update_id = await self._host.run_blocking(create_blob_id, attempt_number, update.log)
+            self._step_blob_ids = [*blobs, update_id]
             await self._blobs.replicate_blobs(
                 {**blobs, update_id: update.log}, required, placement.backup
             )
         except BlobUnavailableError as error:
             logger.warning("stage %d writes a new snapshot: %s", stage_index, error)
             update_id = self._new_snapshot = None
+            self._step_blob_ids = []
             snapshot = await self._write_snapshot(lambda: update.state, attempt_number)
+            self._step_blob_ids = [*blobs]
             await self._blobs.replicate_blobs(blobs, [snapshot.blob_id], placement.backup)
         finally:
-            self._store_deadline = math.inf
+            self._store_deadline, self._step_blob_ids = math.inf, []
         return StageCommit(
             weights_hash=update.state.weights_hash,
             replica_hash=update.state.replica_hash,

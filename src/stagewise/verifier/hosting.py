@@ -158,6 +158,7 @@ class HostedStage:
             report,
             is_snapshot_due=self._storage.is_snapshot_due(self._ledger),
             is_store_overdue=self._storage.is_store_overdue(),
+            is_stored_locally=self._storage.is_stored_locally(),
             adoption=self._storage.adoption,
             last_snapshot=self._storage.get_last_snapshot(),
         )
