@@ -60,7 +60,7 @@ None has a reproduction or a test, and a later fix may cover some.
 ## Data
 
 - After a lower `validation_fraction`, the second split of a large text source may block the leader for seconds.
-- A killed `export` or `backup` may leave its staging directory behind.
+- After SIGKILL, `export` and `backup` leave their staging directory behind.
 - False reviewers took up to 24 attempts to evict.
 - The task with known losses does not count toward `max_share_size`.
 - `is_outvoted` in `_blame_worker` omits the claimant's own repetition, which may lose a strike on partly confirmed operands.

@@ -9,6 +9,7 @@ import codecs
 import gc
 import importlib
 import os
+import signal
 import sys
 from collections.abc import Sequence
 from typing import Any
@@ -21,6 +22,8 @@ from stagewise.model.errors import CheckpointError
 from stagewise.storage.errors import StorageError
 
 UTF8_MODE = {"PYTHONUTF8": "1"}
+STAGING_COMMANDS = {"backup", "evaluate", "export", "init", "prepare-data", "restore"}
+"""Those that write temporary files, which can be as large as the model."""
 COMMAND_SUMMARIES = {
     "local": "Train on this machine, with one process for each node.",
     "plan": "Estimate the speed, traffic and risk of a run.",
@@ -58,6 +61,8 @@ class LazyGroup(click.Group):
         if args is None:
             _restart_in_utf8_mode_if_ascii()
             atexit.register(_skip_final_collection)
+            if STAGING_COMMANDS.intersection(sys.argv[1:2]):
+                _unwind_on_termination()
         return super().main(args, *others, **options)
 
     def list_commands(self, ctx: click.Context) -> list[str]:
@@ -94,6 +99,18 @@ class LazyGroup(click.Group):
 
 def _get_first_error(error: Exception) -> Exception:
     return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
+
+
+def _unwind_on_termination() -> None:
+    """Let SIGTERM and SIGHUP run the `finally` blocks, as SIGINT does."""
+
+    def exit_process(signal_number: int, _: object) -> None:
+        signal.signal(signal_number, signal.SIG_IGN)  # `timeout` signals twice.
+        raise SystemExit(128 + signal_number)
+
+    for item in signal.Signals:
+        if item.name in ("SIGTERM", "SIGHUP") and signal.getsignal(item) == signal.SIG_DFL:
+            signal.signal(item, exit_process)
 
 
 def _skip_final_collection() -> None:
