@@ -42,6 +42,8 @@ class Exclusions(msgspec.Struct, frozen=True):
     evicted_keys: frozenset[bytes] = frozenset()
     worker_ids: frozenset[int] = frozenset()
     """In the operator's directory, the evictions that `store_exclusions` added with this file."""
+    history_id: int = 0
+    """The `LedgerState.history_id` of the ledger that had these bans."""
 
 
 def get_exclusions(state: LedgerState) -> Exclusions:
@@ -57,7 +59,30 @@ def get_exclusions(state: LedgerState) -> Exclusions:
         for key in sorted(state.revoked_invitation_ids)
     }
     keys = state.revoked_keys | {state.workers[key].public_key for key in state.evictions}
-    return Exclusions(state.run_id, state.copy_id, revoked | evicted, evicted_keys=frozenset(keys))
+    return Exclusions(
+        state.run_id,
+        state.copy_id,
+        revoked | evicted,
+        evicted_keys=frozenset(keys),
+        history_id=state.history_id,
+    )
+
+
+def select_applicable_bans(
+    exclusions: Exclusions, state: LedgerState
+) -> dict[str, Evidence | None]:
+    """Omit each revocation that followed its invitation's use in an earlier history of `state`.
+
+    The invitation only looked unused after a restore. A history's worker IDs start at its ID.
+    """
+    used_ids = {
+        worker.invitation_id
+        for worker in state.workers.values()
+        if worker.worker_id < exclusions.history_id
+    }
+    return {
+        key: item for key, item in exclusions.invitations.items() if item or key not in used_ids
+    }
 
 
 def split_invitation_ids(invitation_ids: list[str]) -> list[tuple[str, ...]]:
@@ -170,9 +195,8 @@ def store_eviction(run_directory: RunDirectory, worker_id: int) -> LedgerState:
 def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
     """Apply the stored bans that a restored run lacks. Return (evictions, revocations)."""
     stored, errors = _read_stored_exclusions(run_directory)
-    invitations, keys = stored.invitations, set(stored.evicted_keys)
     if (
-        not (invitations or errors)
+        not (stored.invitations or errors)
         or not (state := request_leader_state(run_directory)).is_restored
     ):
         return 0, 0
@@ -181,6 +205,8 @@ def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
             f"{'; '.join(errors)}. The restored run may lack its evictions and revocations. "
             "Repeat those, delete the file, and resume again."
         )
+    stored, _ = _read_stored_exclusions(run_directory, state)
+    invitations, keys = stored.invitations, set(stored.evicted_keys)
     revocations = list_missing_revocations(state, invitations, keys)
     for item in revocations:
         request = RevokeInvitations(item.invitation_ids, item.public_keys, item.is_eviction)
@@ -192,14 +218,22 @@ def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
     return len(decisions), sum(len(item.invitation_ids) for item in revocations)
 
 
-def _read_stored_exclusions(run_directory: RunDirectory) -> tuple[Exclusions, list[str]]:
-    """Return the union of the intact files, and an error for each other one."""
+def _read_stored_exclusions(
+    run_directory: RunDirectory, state: LedgerState | None = None
+) -> tuple[Exclusions, list[str]]:
+    """Return the union of the intact files, and an error for each other one.
+
+    With a `state`, the union has only the bans that apply to it.
+    """
     invitations, keys, worker_ids = dict[str, Evidence | None](), set[bytes](), set[int]()
     errors = []
     for path in sorted(run_directory.exclusions_directory.glob("*.json")):
         try:
             exclusions = read_exclusions(path)
-            merge_invitations(invitations, exclusions.invitations)
+            merge_invitations(
+                invitations,
+                select_applicable_bans(exclusions, state) if state else exclusions.invitations,
+            )
             keys.update(exclusions.evicted_keys)
             worker_ids.update(exclusions.worker_ids)
         except DeploymentError as error:

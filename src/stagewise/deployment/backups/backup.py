@@ -12,7 +12,7 @@ from stagewise.deployment.access.exclusions import (
     store_exclusions,
 )
 from stagewise.deployment.access.provisioning import update_run_files
-from stagewise.deployment.backups.backup_credentials import store_backup_keys
+from stagewise.deployment.backups.backup_credentials import check_backup_keys, store_backup_keys
 from stagewise.deployment.backups.layout import (
     Manifest,
     copy_run_files,
@@ -72,8 +72,8 @@ def create_backup(
     """Copy the last committed step. The manifest appears only once the backup is complete."""
     if isinstance(output_directory, Path) and not is_empty(output_directory):
         raise DeploymentError(f"{output_directory} is not empty. Use a new directory.")
-    if includes_secret:
-        run_directory.load_authority()  # Fail before the long copy.
+    run_directory.refuse_backup()
+    check_backup_keys(run_directory, includes_secret)  # Fail before the long copy.
     with stage_output(output_directory, MANIFEST_FILE_NAME, run_directory.path) as staging:
         lease_id = None
         for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):

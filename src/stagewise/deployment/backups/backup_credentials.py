@@ -23,6 +23,17 @@ class _DetectorSecrets(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+def check_backup_keys(source: RunDirectory, includes_secret: bool) -> None:
+    """Raise unless `source` has the keys that `store_backup_keys` needs."""
+    if includes_secret:
+        source.load_authority()
+    elif not source.load_any_credentials(source.read_config().model.stage_count).detector_secrets:
+        raise DeploymentError(
+            f"{source.path} lacks the detector secrets, which a backup needs. Use the directory of "
+            "`stagewise init`, or the bundle of a coordinator or a verifier."
+        )
+
+
 def store_backup_keys(source: RunDirectory, backup: RunDirectory, includes_secret: bool) -> None:
     """`backup` must have its ledger."""
     if includes_secret:

@@ -9,7 +9,15 @@ from contextlib import suppress
 
 from stagewise.deployment.access.exclusions import list_missing_evictions, list_missing_revocations
 from stagewise.deployment.backups.survivors import SurvivingExclusions
-from stagewise.protocol.records import CheckpointPin, Eviction, Pause, Record, Restore, Succession
+from stagewise.protocol.records import (
+    CheckpointPin,
+    Eviction,
+    Pause,
+    Record,
+    Restore,
+    Settings,
+    Succession,
+)
 from stagewise.storage.errors import RecordError
 from stagewise.storage.ledger_state import LedgerState
 
@@ -21,6 +29,7 @@ def list_carried_records(
     survivors: SurvivingExclusions,
     succession: Succession | None,
     is_paused: bool,
+    settings: Settings | None = None,
 ) -> list[Record]:
     """Return the valid records that follow `backup_state` in the restored ledger."""
     state, records = copy.deepcopy(backup_state), list[Record]()
@@ -29,6 +38,8 @@ def list_carried_records(
         state.apply(record)
         records.append(record)
 
+    if settings:
+        append_record(settings)
     for step in omitted_steps:  # `Restore` keeps the checkpoints that are pinned at that point.
         append_record(CheckpointPin(step, is_pinned=False))
     append_record(Restore(restore.backup_unix_time, restore.copy_id))

@@ -20,6 +20,7 @@ from stagewise.deployment.backups.layout import (
 )
 from stagewise.deployment.backups.local_copy import create_copy, needs_copy
 from stagewise.deployment.backups.survivors import SurvivingExclusions
+from stagewise.deployment.configuration.launch_settings import revert_derived_settings
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.members import read_members
@@ -103,14 +104,18 @@ def restore_backup(
         )
         _rename_monitoring_directories(run_directory)
         # No source shows that it is complete. Only a local run's workers are all the operator's.
-        is_paused |= FIRST_COORDINATOR_NAME not in run_directory.list_credential_names()
-        is_paused |= bool(exclusions.list_warnings())
+        is_bundle = FIRST_COORDINATOR_NAME not in run_directory.list_credential_names()
+        is_paused |= is_bundle or bool(exclusions.list_warnings())
         verifiers = () if members == recorded else cluster.verifiers
         copy_id, history_id = run_directory.read_copy_id(), exclusions.last_history_id
         restore = Restore(manifest.unix_time, copy_id, verifiers, history_id)
         succession = exclusions.find_succession(cluster.verifiers)
+        settings = None
+        if is_bundle:  # The backup may be of a trial.
+            deployed = run_directory.read_config()
+            settings = revert_derived_settings(RunDirectory(backup), state.settings, deployed)
         records = list_carried_records(
-            state, restore, manifest.omitted_steps, exclusions, succession, is_paused
+            state, restore, manifest.omitted_steps, exclusions, succession, is_paused, settings
         )
         for name in names:
             entries = _extend_ledger(backup, state, records)

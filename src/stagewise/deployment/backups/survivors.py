@@ -15,6 +15,7 @@ from stagewise.deployment.access.exclusions import (
     get_exclusions,
     merge_invitations,
     read_exclusions,
+    select_applicable_bans,
 )
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.reported_position import (
@@ -160,7 +161,7 @@ class SurvivingExclusions:
 
     def _add_exclusions(self, exclusions: Exclusions) -> None:
         self.evicted_keys.update(exclusions.evicted_keys)
-        merge_invitations(self.invitations, exclusions.invitations)
+        merge_invitations(self.invitations, select_applicable_bans(exclusions, self._state))
 
     def _get_exclusions(self, state: LedgerState) -> Exclusions:
         if state.succession:

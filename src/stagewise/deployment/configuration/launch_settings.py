@@ -12,8 +12,14 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.detection.quorum import compute_quorum
 from stagewise.files import write_json
 from stagewise.protocol.records import Settings
-from stagewise.protocol.settings import REVISION_KEY, SettingValues, get_shared_settings
+from stagewise.protocol.settings import (
+    REVISION_KEY,
+    SettingValues,
+    apply_stored_settings,
+    get_shared_settings,
+)
 from stagewise.storage.files import read_records
+from stagewise.storage.settings import assign_revision
 
 QUORUM_KEY = "verification.min_live_workers"
 WORKER_COUNT_KEY = "scheduling.min_workers_per_stage"
@@ -79,6 +85,24 @@ def restore_quorum(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     if not _is_derived(settings, get_shared_settings(config)):
         return config
     return _replace_quorum(config, settings.requested_quorum)
+
+
+def revert_derived_settings(
+    source: RunDirectory, recorded: SettingValues, deployed: RunConfig
+) -> Settings | None:
+    """Return the record that undoes what a local run in `source` has derived, if that is needed.
+
+    `recorded` are the settings in its ledger, and `deployed` is a run file of the deployment.
+    """
+    if not (recorded and source.is_local_run()):
+        return None
+    config = restore_quorum(source, apply_stored_settings(deployed, recorded))
+    worker_count = deployed.scheduling.min_workers_per_stage
+    config = replace(
+        config, scheduling=replace(config.scheduling, min_workers_per_stage=worker_count)
+    )
+    values = get_shared_settings(assign_revision(config, recorded))
+    return Settings(values) if values[REVISION_KEY] > recorded[REVISION_KEY] else None
 
 
 def note_recorded_quorum(settings: LaunchSettings, recorded: SettingValues) -> LaunchSettings:
