@@ -64,7 +64,7 @@ def test_backup_of_a_trial_returns_to_the_deployment_without_derived_settings(tm
         invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
         machines.kill_nodes()
         invoke_command("restore", tmp_path / "backup", trial := tmp_path / "trial")
-        options = "--workers-per-stage=1", f"--steps={step_count}"
+        options = "--workers-per-stage=1", f"--steps={step_count + 1}"
         assert "min_live_workers is 1" in run_command("local", "--run-dir", trial, *options).stdout
         invoke_command("backup", trial, "-o", tmp_path / "trial-backup")
         restore_deployment(machines, tmp_path / "trial-backup")

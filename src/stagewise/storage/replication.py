@@ -373,7 +373,9 @@ class Replicator:
 
     async def _accept_with_witnesses(self, follower: _Follower) -> None:
         incarnation, quorums = follower.incarnation, self._get_electing_quorums()
-        replies = copy.deepcopy(self._select_later_replies(follower))
+        replies = {
+            name: copy.copy(item) for name, item in self._select_later_replies(follower).items()
+        }
         others = await self._witnesses.poll_coordinators()
         for name, status in others.items():
             if max(status.candidacy_epoch, status.confirmed_epoch) > self._epoch:
