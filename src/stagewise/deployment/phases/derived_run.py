@@ -62,6 +62,16 @@ def export_initial_weights(
         model.export(checkpoint, tokenizer=tokenizer, shape_changes=changes)
     state = read_current_state(source, allows_outdated)
     config = state.resolve_config(source.read_config())
+    if (
+        state.data
+        and config.data.revision < state.data.revision
+        and "data.sources" not in requested
+    ):
+        raise DeploymentError(
+            f"{source.run_file} has data.revision = {config.data.revision}, but the run has "
+            f"changed to the data of revision {state.data.revision}. Copy the current run file "
+            "and data to this machine, or name the new run's data with --set data.sources."
+        )
     config = replace(config, cluster=select_members(config.cluster, state.verifiers))
     config = replace_history(restore_quorum(source, config), ())
     # Another `model.sequence_length` would otherwise cut the same text into other segments.
