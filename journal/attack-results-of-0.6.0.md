@@ -24,5 +24,5 @@ The later change to the delays of upload parts is in none of these runs.
 Three attackers of three repeated one realistic input gradient from step 40. Five attempts were refused, two committed, and the next seven were refused.
 That committed 32 wrong microbatches with the default settings, and 16 at `audit_fraction = 0`.
 In both committed attempts, one worker had all 16 microbatches, and no hand-off was flagged. The checksum's slopes were -0.86 ± 0.44 and -0.24 ± 0.42, so the uploads were only outliers, which the hostile quorum confirmed.
-The noise is probably that large because the dither of equal payloads adds up. Why the baseline rule passed the hand-offs is not examined.
+The noise is probably that large because the dither of equal payloads adds up. The cause has since been [found and fixed](earlier-gradients-were-committed.md).
 The test is `test_p6_hostile_last_stage_commits_no_repeated_input_gradient`.

@@ -71,4 +71,4 @@ Attackers that [agree only by chance](attackers-agreed-by-chance.md) are a separ
 
 ## Tests
 
-`test_p6_stage_of_only_attackers_commits_no_wrong_loss`, and `tests/testing/test_hostile_stage.py`, in which three tests are expected to fail.
+`test_p6_stage_of_only_attackers_commits_no_wrong_loss`, and `tests/testing/test_hostile_stage.py`, in which two tests are expected to fail. Earlier gradients [are now refused](earlier-gradients-were-committed.md), and [a twin run](forgeries-with-an-honest-twin.md) makes the argument above precise.

@@ -92,3 +92,10 @@ def test_truncated_state_is_refused(released_state):
 def test_unknown_version_is_refused():
     with pytest.raises(ValueError, match="version 99"):
         decode_state(msgspec.msgpack.encode({"format_version": 99}))
+
+
+def test_state_of_format_5_has_no_confirmed_violation(released_state):
+    data = encode_state(decode_state(released_state))
+    old = msgspec.msgpack.decode(data) | {"format_version": 5}
+    del old["confirmed_violation_attempt"]
+    assert encode_state(decode_state(msgspec.msgpack.encode(old))) == data

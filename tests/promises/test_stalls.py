@@ -170,6 +170,23 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
     check_history(cluster)
 
 
+@pytest.mark.parametrize(("target", "stage_index"), [("weight_gradient", 1), ("input_gradient", 2)])
+def test_stage_with_only_attackers_commits_no_repeated_gradient(tmp_path, target, stage_index):
+    """An attacker's first result is true, so a step may commit. The history shows what it holds."""
+    attacks = [f"constant,{target=!s},stage={stage_index},count=3,start_step=1"]
+    overrides = ["local.emulate_links=true"]
+    with RecordedCluster(tmp_path, attacks, overrides=overrides, workers_per_stage=3) as cluster:
+        status = cluster.wait_until(
+            lambda status: (
+                status.committed_step_count > 3
+                or status.refused_attempt_count > 12
+                or any(worker.state == "evicted" for worker in status.workers)
+            )
+        )
+    assert status.committed_step_count <= 3
+    check_history(cluster)
+
+
 def repair_stage_with_honest_minority(cluster: RecordedCluster, refusal_count: int) -> None:
     """A minority outvotes nobody, so the operator evicts those that do not refute themselves."""
     status = cluster.wait_until(

@@ -3,9 +3,13 @@
 import pytest
 
 from stagewise.adversaries.specification import parse_attack_spec
+from stagewise.detection.detector import StageDetector
 from stagewise.detection.hand_offs.known_answers import TOKEN_MAGNITUDE
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
+from stagewise.testing.harness.options import create_settings
+from stagewise.testing.harness.run import Harness, StallError
+from stagewise.testing.harness.scenario import Scenario
 from stagewise.verifier.tasks import StageTasks
 from tests.testing.harness_runs import (
     assert_evicted_without_damage,
@@ -33,7 +37,6 @@ def test_p6_hostile_stage_commits_no_wrong_loss_that_the_statistics_miss(monkeyp
     assert not count_committed_corruption(f"{attack},target=loss,stage=2,reviewer=confirm", 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its slope in the checksum is near 1")
 def test_p6_hostile_stage_commits_no_earlier_weight_gradient():
     assert not count_committed_corruption(
         "constant,target=weight_gradient,stage=1,reviewer=confirm", 0
@@ -172,7 +175,6 @@ def test_task_with_known_losses_forces_no_audit(monkeypatch):
     assert results == {False}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two steps commit after refusals")
 def test_p6_hostile_last_stage_commits_no_repeated_input_gradient():
     overrides = (
         *("model.stage_count=4", "model.layer_count=4"),
@@ -183,6 +185,36 @@ def test_p6_hostile_last_stage_commits_no_repeated_input_gradient():
         harness.run_steps(40)
         keys = "target=input_gradient,stage=3,count=3,reviewer=confirm,start_step=40"
         harness.add_attacks([f"constant,{keys}"])
-        for _ in range(10):
-            harness.run_attempt()
+        try:
+            for _ in range(10):
+                harness.run_attempt()
+        except StallError as error:  # Their own repetitions can evict two of the three.
+            assert len(harness.totals.state.evictions) >= 2 and "too few workers" in str(error)
     assert not any(record.corrupted_microbatch_count for record in harness.get_worker_records())
+
+
+@pytest.mark.parametrize(
+    ("seed", "start_step", "attack"),
+    [
+        (1, 0, "constant,target=weight_gradient,stage=2"),
+        (2, 0, "stale,target=weight_gradient,stage=2"),
+        (0, 40, "stale,target=weight_gradient,stage=3"),
+        (3, 40, "constant,target=input_gradient,stage=3"),
+    ],
+)
+def test_p6_retries_commit_no_earlier_gradient(monkeypatch, seed, start_step, attack):
+    end_attempt, violation_attempts = StageDetector.end_attempt, set()
+
+    def record_baseline_update(detector, *arguments):
+        violation_attempts.add(detector.state.confirmed_violation_attempt)
+        end_attempt(detector, *arguments)
+
+    monkeypatch.setattr(StageDetector, "end_attempt", record_baseline_update)
+    overrides = ("model.stage_count=4", "model.layer_count=4", *SMALL_STAGES)
+    with Harness(*create_settings("small", seed, overrides, Scenario())) as harness:
+        harness.run_steps(start_step)
+        case = Case("", (f"{attack},count=3,reviewer=confirm",), 12, start_step)
+        result = run_case(harness, case)
+    assert not result.corrupted_count
+    assert violation_attempts == {None}, "results of a refuted quorum have entered the baseline"
+    assert any(item.first_attack_attempt is not None for item in result.attackers)

@@ -10,6 +10,7 @@ from unittest import mock
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig
+from stagewise.detection.uploads.escalation import Escalation
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Done, Message
@@ -117,6 +118,7 @@ class _PassingInspection(Inspection):
     def __init__(self, tasks: StageTasks, replica: object) -> None:
         self._tasks, self.batch_size = tasks, MAX_SHARE_SIZE
         self.inspector = types.SimpleNamespace(needs_loss_audits=lambda: False)
+        self.escalation = Escalation(tasks.pool.detector.state, tasks.attempt.number)
         tasks.pool.detector.attempt_number = tasks.attempt.number
 
     def select_finite_results(self, direction, work_items):

@@ -11,7 +11,7 @@ from stagewise.detection.membership import Member
 from stagewise.detection.worker_record import WorkerRecord, decode_record
 from stagewise.protocol.records import Evidence
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 VERSION_3_THRESHOLD = 20.0
 VERSION_3_STRIKE_SCORE = 4
 """The strike score that corresponds to `VERSION_3_THRESHOLD`."""
@@ -29,6 +29,8 @@ class DetectorState(msgspec.Struct):
     """By worker ID. A worker without a failure has none."""
     members: list[Member] | None = msgspec.field(default=None, name="member_list")
     """None before the first commit. Version 4 has another type under the key `members`."""
+    confirmed_violation_attempt: int | None = None
+    """See `detection.uploads.escalation`. Version 5 lacks it."""
 
 
 class _Header(msgspec.Struct):
@@ -78,8 +80,9 @@ def encode_state(state: DetectorState) -> bytes:
 def decode_state(data: bytes) -> DetectorState:
     try:
         version = msgspec.msgpack.decode(data, type=_Header).format_version
-        if version in (4, FORMAT_VERSION):
+        if 4 <= version <= FORMAT_VERSION:
             state = msgspec.msgpack.decode(data, type=DetectorState, dec_hook=_decode_array)
+            state.format_version = FORMAT_VERSION
             return _migrate_version_4(state, data) if version == 4 else state
         if version == 3:
             return _migrate_version_3(data)
@@ -97,7 +100,7 @@ def _migrate_version_4(state: DetectorState, data: bytes) -> DetectorState:
             Member(worker_id, min(count, len(old.members)), None, last_count)
             for count, (worker_id, last_count) in enumerate(entries, 1)
         ]
-    return msgspec.structs.replace(state, format_version=FORMAT_VERSION, records=records)
+    return msgspec.structs.replace(state, records=records)
 
 
 def _migrate_version_3(data: bytes) -> DetectorState:

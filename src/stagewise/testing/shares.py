@@ -87,7 +87,7 @@ class StageBatch:
         """Check `gradient` as the upload for the first `share_size` microbatches."""
         codec = self.codecs.get_gradient_codec(codec_name)
         payload = codec.encode(gradient.flatten(), seed) or b"\xff" * codec.payload_size
-        return UploadChecksum(self.codecs, self.replica, seed).evaluate_upload(
+        flag = UploadChecksum(self.codecs, self.replica, seed).evaluate_upload(
             self.inputs[:share_size],
             self.outputs[:share_size],
             self.output_gradients[:share_size],
@@ -95,6 +95,7 @@ class StageBatch:
             codec.create_decoder(payload, seed),
             codec.relative_error,
         )
+        return None if flag is None or flag.is_advisory else flag
 
 
 class Pipeline:

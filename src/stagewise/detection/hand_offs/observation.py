@@ -14,6 +14,8 @@ class Flag(NamedTuple):
     detail: str
     is_significant: bool = False
     """Whether an upload deviates, as opposed to a checksum that is too noisy to confirm it."""
+    is_advisory: bool = False
+    """Whether the upload passes, and only needs `detection.uploads.escalation`."""
 
 
 @dataclass(slots=True, eq=False)

@@ -48,6 +48,8 @@ SIGNIFICANT_ERROR_MULTIPLE = 2.0
 """Replaces `ERROR_MULTIPLE` for `Flag.is_significant`."""
 MAX_CONFIRMED_ERROR, MAX_NOISE_RATIO = 0.2, 4.0
 """A worker can raise the error by adding noise, so a confirmation also has fixed limits."""
+MAX_USUAL_NOISE_RATIO, USUAL_ERROR_MULTIPLE = 1.2, 3.0
+"""Beyond these, a confirmed upload gets an advisory flag. A stale gradient usually exceeds one."""
 MAX_ERROR_PER_CHANNEL, LAST_STAGE_NOISE_FACTOR = 0.024, 4
 """Of a gradient codec. At the last stage, the head's and the layers' terms cancel, but their noise
 adds."""
@@ -122,7 +124,12 @@ class UploadChecksum:
         excess = deviation - ERROR_MULTIPLE * error
         is_precise = max(deviation, error) < MAX_CONFIRMED_ERROR
         if is_precise and excess < OUTLIER_DEVIATION and fit.noise_ratio < MAX_NOISE_RATIO:
-            return None
+            is_usual = deviation - USUAL_ERROR_MULTIPLE * error < OUTLIER_DEVIATION
+            # The noise model is less exact for a part of the channels: SmolLM2's ratio reaches 1.4.
+            has_all_channels = self._channel_count == self._layout.model.hidden_size
+            if is_usual and not (has_all_channels and fit.noise_ratio > MAX_USUAL_NOISE_RATIO):
+                return None
+            return Flag(False, "the upload deviates more than its codec explains", is_advisory=True)
         is_damped = self._has_damped_gradient(inputs)
         is_violation = excess > (DAMPED_DEVIATION if is_damped else VIOLATION_DEVIATION)
         if fit.relative_residual > MAX_RELATIVE_RESIDUAL and not (is_damped or is_violation):

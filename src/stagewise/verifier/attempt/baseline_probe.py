@@ -64,7 +64,7 @@ async def _repeat_and_verify(
         if not (await request(share) and inspection.select_finite_results(key, share)):
             return None
         await inspection.inspect_results(key, share)
-    codec = tasks.pool.capacity.choose_gradient_codec(link.timing, len(share), is_shared=False)
+    codec = inspection.choose_gradient_codec(share, is_shared=False)
     upload = await tasks.request_upload(share, codec)
     if upload is None or upload.flag:
         return None

@@ -12,6 +12,7 @@ from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.detection.uploads.checksum import UploadChecksum
+from stagewise.detection.uploads.escalation import Escalation
 from stagewise.detection.uploads.magnitude import measure_upload
 from stagewise.detection.violators import Results
 from stagewise.protocol.payloads import get_content
@@ -36,6 +37,8 @@ stage, and a larger activation the statistics of the next."""
 INSPECTION_BATCH_ELEMENTS = 2**17
 # The checks of a larger stage copy their tables in a thread, while the first tasks are running.
 MAX_INLINE_COPY_PARAMETERS = 2**20
+MAX_FULLY_CHECKED_WORKER_COUNT = 5
+"""So few workers may all be hostile, so no upload of theirs skips the checksum."""
 
 Value = TypeVar("Value")
 
@@ -64,6 +67,7 @@ class Inspection:
             self._copy_tables(*arguments)
         self._checksum_lock = asyncio.Lock()
         self._has_passed_upload = False
+        self.escalation = Escalation[UploadClaim](tasks.pool.detector.state, tasks.attempt.number)
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
         self.batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
 
@@ -123,11 +127,18 @@ class Inspection:
             upload.worker_id, "upload", {work.microbatch: upload for work in upload.share}
         )
 
+    def choose_gradient_codec(self, share: Sequence[WorkItem], is_shared: bool) -> str:
+        if self.escalation.is_active:
+            return self._select_finest_codec()
+        timing = share[0].link.timing
+        return self._tasks.pool.capacity.choose_gradient_codec(timing, len(share), is_shared)
+
     async def inspect_upload(self, upload: UploadClaim, is_repeated: bool) -> None:
         """Test an upload against the share's hand-offs.
 
         If peers have repeated it, the checksum only guards against a stage without an honest
-        worker. One such upload that passes is therefore enough for the attempt.
+        worker. One such upload that passes is therefore enough in a large stage, unless the
+        attempt is escalated.
         """
         codec = self._codecs.get_gradient_codec(upload.upload_format.codec)
         has_tokens = self._codecs.layout.is_first
@@ -138,12 +149,15 @@ class Inspection:
         if upload.flag is not None:
             return self.record_upload_flag(upload)
         await self._wait_for_tables()
-        if not is_repeated:
+        if (
+            not is_repeated
+            or len(self._tasks.pool.selection.links) <= MAX_FULLY_CHECKED_WORKER_COUNT
+        ):
             return await self._flag_upload(upload)
         async with self._checksum_lock:
-            if not self._has_passed_upload:
+            if self.escalation.is_active or not self._has_passed_upload:
                 await self._flag_upload(upload)
-                self._has_passed_upload = upload.flag is None
+                self._has_passed_upload |= upload.flag is None
 
     async def _flag_upload(self, upload: UploadClaim) -> None:
         rows = await self._tasks.payloads.resolve_references(
@@ -153,8 +167,17 @@ class Inspection:
             ]
         )
         columns = [list(map(get_content, column)) for column in zip(*rows, strict=True)]
-        upload.flag = await self._tasks.host.run_blocking(self._evaluate_checksum, upload, columns)
+        flag = await self._tasks.host.run_blocking(self._evaluate_checksum, upload, columns)
+        upload.flag = None if flag is None or flag.is_advisory else flag
+        # A model with one stage has no hand-offs, so no codec makes its checksum more precise.
+        is_only_stage = self._codecs.layout.model.stage_count == 1
+        is_precise = is_only_stage or upload.upload_format.codec == self._select_finest_codec()
+        self.escalation.record_flag(upload, flag, is_precise)
         self.record_upload_flag(upload)
+
+    def _select_finest_codec(self) -> str:
+        sizes = self._tasks.pool.upload_sizes
+        return max(sizes, key=sizes.__getitem__)
 
     def _copy_tables(self, replica: Tensor, checksum_seed: int) -> None:
         self.inspector.load_sketcher()

@@ -38,6 +38,7 @@ class Reduction:
             lambda: [check.upload for check in uploads.list_accepted()],
         )
         uploads.on_acceptance = self.running_sum.add_accepted_uploads
+        self._escalation = inspection.escalation
         self._known_losses = KnownLosses(shares, auditors, inspection)
         self._held_out: list[WorkItem] = []
         self._held_out_auditor_count = 0
@@ -94,7 +95,9 @@ class Reduction:
             self._flag_large_uploads()
             is_stable = self._describe_distrust() == distrust
             if is_stable and uploads.rejected.isdisjoint(self.admitted):
-                if not self._request_missing_audits(asked_ids):
+                if not (
+                    uploads.repeat_imprecise_uploads() or self._request_missing_audits(asked_ids)
+                ):
                     break
                 await self._wait_for_verdicts()
         return await self._create_report()
@@ -117,6 +120,8 @@ class Reduction:
                 problem = None
         self.auditors.problem = self.auditors.problem or problem
         confirmed = [work.microbatch for work in work_items if work.is_confirmed]
+        if self._escalation.is_quorum_refuted:  # The baselines would follow the refused results.
+            confirmed = []
         return AuditReport(confirmed, self._list_tainted())
 
     def cancel_tasks(self) -> None:

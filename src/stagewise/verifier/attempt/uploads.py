@@ -87,6 +87,17 @@ class Uploads:
         entry.is_accepted = False
         self._start_task(entry, renew_verdict())
 
+    def repeat_imprecise_uploads(self) -> bool:
+        """Request the uploads that `Escalation` selects again. Return whether there are any."""
+        accepted = {
+            item.check.upload: item for item in self._entries if item.check and item.is_accepted
+        }
+        selected = self._inspection.escalation.select_repetitions(list(accepted))
+        for entry in map(accepted.__getitem__, selected):
+            self._remove_entry(entry)
+            self.start_upload(entry.share)
+        return bool(selected)
+
     async def wait_for_verdicts(self) -> None:
         """Cancelling this call cancels no upload."""
         for task in self._tasks:
@@ -115,7 +126,7 @@ class Uploads:
         share, shares = entry.share, self._shares
         link = share[0].link
         is_shared = not shares.pool.is_suspect(link.worker_id)
-        codec = shares.pool.capacity.choose_gradient_codec(link.timing, len(share), is_shared)
+        codec = self._inspection.choose_gradient_codec(share, is_shared)
         if link in shares.active and (upload := await shares.tasks.request_upload(share, codec)):
             entry.check = ShareCheck(self._auditors, self._inspection, link, upload)
 
@@ -126,6 +137,10 @@ class Uploads:
             entry.check.upload.payload = memoryview(b"")
 
     def _apply_verdict(self, entry: _Entry, verdict: Verdict) -> None:
+        assert entry.check is not None
+        escalation, upload = self._inspection.escalation, entry.check.upload
+        if verdict is Verdict.ACCEPT and escalation.is_rejected(upload):
+            verdict = Verdict.REJECT
         match verdict:
             case Verdict.ACCEPT:
                 entry.is_accepted = True
@@ -133,10 +148,11 @@ class Uploads:
             case Verdict.REDO_UPLOAD:
                 self._redo_upload(entry)
             case Verdict.REJECT:
+                tainted = [work for work in entry.share if work.is_tainted]
+                if not tainted:
+                    escalation.record_confirmation(upload)
                 # A worker that took over from a refuted one keeps the rest of its share.
-                self.rejected.update(
-                    [work for work in entry.share if work.is_tainted] or entry.share
-                )
+                self.rejected.update(tainted or entry.share)
                 self._remove_entry(entry)
 
     def _redo_upload(self, entry: _Entry) -> None:
