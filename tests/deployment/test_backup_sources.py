@@ -60,8 +60,9 @@ def test_backup_of_a_trial_returns_to_the_deployment_without_derived_settings(tm
         for name in ("first", "second"):
             start_worker(machines, name, machines.create_invitation())
         machines.wait_for_more_steps(1)
-        step_count = machines.pause_run()
+        machines.kill_nodes("first", "second")
         invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
+        step_count = machines.get_status()["committed_step_count"]
         machines.kill_nodes()
         invoke_command("restore", tmp_path / "backup", trial := tmp_path / "trial")
         options = "--workers-per-stage=1", f"--steps={step_count + 1}"
