@@ -23,3 +23,10 @@ Each was tried once in the harness. None gave an honest worker a strike that ano
 | A fault that shows only in reviews | One strike, and no eviction. Now `test_p9_transient_fault_that_shows_only_in_reviews_evicts_no_worker` |
 
 In a stage of exactly two members, a violation still replaces the second vote, also if a neighbour has caused it. That takes a hostile half of the stage.
+
+## What an independent review found
+
+The majority rule also stopped the eviction of gross attackers that are half of a stage: with 2 of 4 sending zeros, 38 steps committed and nobody left. The history checker had been given an exemption for it, on the wrong
+belief that such a stage stalls. The exemption is deleted. A violation now decides an exact tie, which gives no minority a strike, and the quorum is still required. `half_of_a_stage` in `tests/testing/test_collusion.py` shows it for 2 of 4 and 3 of 6.
+
+Three gross attackers of five still stay and stall the stage, where release 0.6.0 evicted them. That case is expected to fail. Leaving violators out of the majority would evict them, but a neighbour can make honest workers violators, and two attackers of five could then give strikes.

@@ -162,11 +162,17 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
         assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
         for name in honest_workers:
             cluster.start_node(name)
+        needs_operator = False
         if len(honest_workers) == 1:
             repair_stage_with_one_honest_worker(cluster, stage_index, *honest_workers)
         elif attack != "withhold":
-            repair_stage_with_honest_minority(cluster, status.refused_attempt_count)
+            refusal_count = status.refused_attempt_count
+            needs_operator = repair_stage_with_honest_minority(cluster, refusal_count)
         cluster.wait_for_steps(10)
+    if needs_operator:
+        violations = find_violations(read_history(cluster.run_directory))
+        assert all(violation.guarantee == "P4" for violation in violations), violations[:10]
+        pytest.xfail("two honest workers cannot evict three attackers")
     check_history(cluster)
 
 
@@ -187,8 +193,8 @@ def test_stage_with_only_attackers_commits_no_repeated_gradient(tmp_path, target
     check_history(cluster)
 
 
-def repair_stage_with_honest_minority(cluster: RecordedCluster, refusal_count: int) -> None:
-    """A minority outvotes nobody, so the operator evicts those that do not refute themselves."""
+def repair_stage_with_honest_minority(cluster: RecordedCluster, refusal_count: int) -> bool:
+    """A minority outvotes nobody. Return whether the operator had to evict the attackers."""
     status = cluster.wait_until(
         lambda status: (
             status.committed_step_count > 5 or status.refused_attempt_count > refusal_count + 20
@@ -198,6 +204,7 @@ def repair_stage_with_honest_minority(cluster: RecordedCluster, refusal_count: i
         for name in read_attack_plan(cluster.run_directory).attacks:
             if (worker := find_worker(status, name)).state != "evicted":
                 cluster.evict_worker(worker.worker_id)
+    return status.committed_step_count == 5
 
 
 def repair_stage_with_one_honest_worker(

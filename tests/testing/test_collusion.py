@@ -223,3 +223,27 @@ def test_eviction_of_a_newcomer_gives_colluders_no_quorum():
         assert_commits(harness)
         kill_workers(list_honest_workers(harness))
         assert_stalled(harness, "3 of 9 members are live, and a step needs 4", seconds=15)
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "attacker_count"),
+    [
+        (4, 2),
+        (6, 3),
+        pytest.param(
+            5, 3, marks=pytest.mark.xfail(strict=True, raises=StallError, reason="a minority")
+        ),
+    ],
+)
+def test_gross_attackers_that_are_half_of_a_stage_are_evicted(worker_count, attacker_count):
+    with create_harness(*NINE_WORKERS, f"local.workers_per_stage={worker_count}") as harness:
+        harness.run_steps(2)
+        attackers, exchange = harness.cluster.list_workers(0)[:attacker_count], {}
+        for worker in attackers:
+            worker.start_attack(parse_attack_spec("zeros,reviewer=attack"), exchange)
+        for _ in range(20):
+            harness.run_attempt()
+        assert_no_damage(harness)
+        if not harness.totals.state.evictions and harness.totals.state.refusal_count >= 10:
+            raise StallError("the attackers stay, and the attempts are refused")
+        assert harness.totals.state.evictions.keys() == get_worker_ids(harness, attackers)

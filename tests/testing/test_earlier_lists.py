@@ -30,16 +30,33 @@ def test_hostile_initial_members_commit_no_forgery_and_evict_nobody(honest_count
         assert_no_damage(harness)
 
 
-def test_hostile_tenth_that_remains_of_a_crowd_does_not_stall_the_stage():
-    """The 16 live workers need 14 votes, but the 12 honest ones are an earlier list."""
-    with create_harness(*ONE_STAGE, "local.workers_per_stage=12") as harness:
+SHORT_LIST = pytest.mark.xfail(
+    strict=True, raises=StallError, reason="a list of under 11 members can be hostile"
+)
+
+
+@pytest.mark.parametrize(
+    ("initial_count", "visitor_count", "hostile_count"),
+    [
+        (12, 28, 4),
+        pytest.param(6, 14, 2, marks=SHORT_LIST),
+        pytest.param(6, 14, 0, marks=SHORT_LIST),
+    ],
+)
+def test_hostile_tenth_that_remains_of_a_crowd_does_not_stall_the_stage(
+    initial_count, visitor_count, hostile_count
+):
+    """The honest live workers are too few for a quorum, but they are an earlier list."""
+    with create_harness(*ONE_STAGE, f"local.workers_per_stage={initial_count}") as harness:
         harness.run_steps(2)
-        crowd = add_crowd(harness, 28, required_count=14)
-        kill_workers(crowd[:-4])
-        start_collusion(crowd[-4:])
+        crowd = add_crowd(harness, visitor_count, (initial_count + visitor_count) // 3 + 1)
+        kill_workers(crowd[: visitor_count - hostile_count])
+        start_collusion(crowd[visitor_count - hostile_count :])
         step_count = harness.totals.step_count
         harness.run_steps(step_count + 1, max_refusal_count=25)
-        assert harness.totals.step_count > step_count
+        assert_no_damage(harness)
+        if harness.totals.step_count == step_count:
+            raise StallError("25 attempts were refused")
         assert_commits(harness)
 
 

@@ -86,7 +86,10 @@ class Vote(NamedTuple):
         # In a stage of two, a violation replaces the second opponent.
         is_pair = quorum.member_count <= quorum.count_votes(digests) == len(digests) == 2
         bonus_count = self.is_violation and count == 1 and is_pair
-        has_majority = self._count_senders(digest) + bonus_count >= quorum.majority_count
+        sender_count = self._count_senders(digest)
+        # A violation also decides a tie. It never helps a minority.
+        decides_tie = self.is_violation and 2 * sender_count == quorum.live_count
+        has_majority = decides_tie or sender_count + bonus_count >= quorum.majority_count
         if has_majority and count + bonus_count >= quorum.size > rival_count:
             outvoted_ids = frozenset(key for key, item in digests.items() if item != digest)
             if digests.keys() - outvoted_ids <= self.struck_ids:

@@ -394,8 +394,6 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
     Without an eviction, count to the end of the ledger. An attempt is exempt only if an injected
     fault had stopped the attacker, or the faults and attacks had left no honest quorum. One with a
     corrupt result of the attacker is never exempt if it committed, or if two honest peers answered.
-    If attackers are half of a stage of over two, no majority can give a strike, so refusals are
-    exempt.
     """
     timeline, impaired = history.timeline, _collect_impaired_names(history)
     last_numbers = {
@@ -404,7 +402,6 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
     }
     results = sorted(history.corrupt_microbatches, key=lambda result: -result.attempt.number)
     attacked = _collect_attacked_attempts(history)
-    committed = {step.commit.attempt.number for step in timeline.all_steps}
     counts = {}
     for name, first in {result.node: result.attempt for result in results}.items():
         names = {
@@ -413,12 +410,10 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
             if timeline.find_stage(peer, first) == timeline.find_stage(name, first)
         }
         honest_names, quorum = names - history.attacks.keys(), max(2, len(names) // 3 + 1)
-        can_strike = len(names) == 2 or 2 * len(honest_names) > len(names)
         counts[name] = sum(
             (name not in impaired[number] and len(honest_names - impaired[number]) >= quorum)
             or (name, number) in attacked
             for number in range(first.number, last_numbers.get(name, timeline.attempt_count) + 1)
-            if can_strike or number in committed
         )
     return counts
 
