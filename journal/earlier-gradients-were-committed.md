@@ -47,7 +47,17 @@ I guessed that 3 would close the rest. But most of it came from retries: on unch
 
 ## Cost
 
-In the clean stress cases on emulated links, no upload was repeated. A stage of up to 5 workers checks each upload in place of one.
+64 cases of `clean_stress.py` (`usual` and `extreme`, seeds 0 to 31, `local.emulate_links=true`, 8 s each) committed 1,118 steps. Their 8,613 checks, 2,812 of them
+in a coarse codec, gave no violation, repeated upload or strike. `extreme/0` and `extreme/17` stalled, at the same steps and with the same causes as before the change.
+
+The checksum's CPU time in a step of 3 stages with hidden size 32, in two alternating runs of 10 steps on a loaded machine. Virtual step times were equal.
+
+| Workers a stage | Checks before | After | Milliseconds before | After |
+|--:|--:|--:|--:|--:|
+| 4 | 3 | 9 | 6.5, 5.9 | 13.9, 11.4 |
+| 12 | 3 | 3 | 4.8, 5.4 | 5.3, 4.5 |
+
+One check of four microbatches of SmolLM2-135M took 0.06 to 0.5 s. A repetition costs one upload in the finest codec, and its audit.
 
 ## What remains
 
