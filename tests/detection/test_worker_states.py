@@ -55,9 +55,9 @@ def test_transitions_follow_the_table(state):
     record = RECORDS[state]
     results = [add_strike(record, NOW), *(apply_event(record, event, NOW) for event in Outcome)]
     expected = {
-        State.EVICTED: [State.EVICTED] * 4,
-        State.UNVERIFIED: [State.UNVERIFIED, State.UNVERIFIED, State.ACTIVE, State.UNVERIFIED],
-    }.get(state, [State.UNVERIFIED, State.UNVERIFIED, state, state])
+        State.EVICTED: [State.EVICTED] * 5,
+        State.UNVERIFIED: [*[State.UNVERIFIED] * 2, State.ACTIVE, *[State.UNVERIFIED] * 2],
+    }.get(state, [State.UNVERIFIED, State.UNVERIFIED, state, state, state])
     assert get_state(record, NOW) is state
     assert [get_state(item, NOW) for item in results] == expected
     assert [decode_record(encode_record(item)) for item in results] == results
@@ -130,6 +130,12 @@ def test_failure_does_not_end_the_probation():
         record = apply_event(record, event, 3)
     states = [get_state(record, number) for number in (PROBATION_ATTEMPTS - 1, PROBATION_ATTEMPTS)]
     assert states == [State.PROBATION, State.BACKOFF]
+
+
+@pytest.mark.parametrize("state", State)
+def test_p4_final_strike_evicts_even_if_the_last_strike_covers_its_result(state):
+    strike = create_strike(NOW, known_count=7)._replace(is_final=True)
+    assert get_state(apply_event(RECORDS[state], strike, NOW), NOW) is State.EVICTED
 
 
 def test_durable_eviction_deletes_the_record():

@@ -40,7 +40,6 @@ def create_late_eviction_pattern(name):
     return rf"P4: {name} sent corrupt|progress: expected that \[[^]]*'{name}'[^]]*\] are evicted"
 
 
-@mark_open_bug("it repeats one right result")
 def test_p4_constant_attacker_that_gets_one_probe_repeatedly_is_evicted():
     assert run_open_seed(21288, create_late_eviction_pattern("worker-0-1")) >= 2
 
@@ -50,7 +49,6 @@ def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_slowed():
     assert run_open_seed(22120, create_late_eviction_pattern("worker-1-0")) >= 3
 
 
-@mark_open_bug("its first strike is late")
 def test_p4_attacker_that_withholds_its_audits_has_no_late_first_strike():
     assert run_open_seed(29055, create_late_eviction_pattern("worker-1-1")) >= 1
 

@@ -43,6 +43,7 @@ from stagewise.verifier.upload_transfer import UploadTransfer
 from stagewise.verifier.work_items import list_observations
 from stagewise.worker.joining import Joiner
 from tests.simulator.attacks import force_attack
+from tests.testing.harness_runs import disable_final_strikes
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
@@ -203,11 +204,13 @@ def evict_on_timeouts(monkeypatch):
 def skip_probes(monkeypatch):
     """An unverified attacker then sends nothing, and its attempts count all the same."""
     force_attack(monkeypatch, "zeros,target=weight_gradient")
+    disable_final_strikes(monkeypatch)
     monkeypatch.setattr(Probes, "_test_worker", return_nothing)
 
 
 def announce_pending_strikes(monkeypatch):
     force_attack(monkeypatch, "zeros,target=weight_gradient")
+    disable_final_strikes(monkeypatch)
     add_strike = StageStrikes.add_strike
 
     def add_and_announce(strikes, worker_id, *arguments):

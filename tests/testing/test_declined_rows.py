@@ -12,6 +12,7 @@ from tests.testing.harness_runs import (
     assert_evicted_without_damage,
     assert_no_blame_or_stall,
     create_harness,
+    disable_final_strikes,
 )
 from tests.testing.test_probation import TWO_STAGES, find_fastest_worker
 
@@ -70,6 +71,7 @@ def test_p4_attacker_that_declines_one_row_is_evicted(monkeypatch):
         return [first, *others]
 
     monkeypatch.setattr(Engine, "execute_batch", decline_first_row)
+    disable_final_strikes(monkeypatch)
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
         attack = parse_attack_spec(f"{__name__}:DoubledUploads")

@@ -9,7 +9,11 @@ from stagewise.testing.harness.run import StallError
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.audits.auditors import Auditors
-from tests.testing.harness_runs import create_harness, prefer_hostile_auditors
+from tests.testing.harness_runs import (
+    create_harness,
+    disable_final_strikes,
+    prefer_hostile_auditors,
+)
 
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16")
 
@@ -182,6 +186,7 @@ def test_all_claims_of_a_worker_with_a_strike_need_a_quorum(monkeypatch, audit_f
         return compute_sums(reduction)
 
     monkeypatch.setattr(Reduction, "_compute_sums", count_reviews)
+    disable_final_strikes(monkeypatch)
     overrides = ("local.workers_per_stage=21", f"verification.audit_fraction={audit_fraction}")
     overrides += ("verification.auditor_count=4", "training.overlap_ramp_steps=0")
     with create_harness(*TWO_STAGES, *overrides) as harness:

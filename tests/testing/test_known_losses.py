@@ -79,7 +79,7 @@ class FaultInOneTask:
     def corrupt_loss(self, losses, context):
         if context.stage_input.abs().max() >= TOKEN_MAGNITUDE / 2 and not self.fault_count:
             self.fault_count += 1
-            losses[:] = 0
+            losses /= 2
         return losses
 
 

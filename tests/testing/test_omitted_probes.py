@@ -16,11 +16,14 @@ from tests.testing.harness_runs import (
     assert_evicted_without_damage,
     assert_no_blame_or_stall,
     create_harness,
+    disable_final_strikes,
 )
 from tests.testing.test_probation import TWO_STAGES, find_fastest_worker
 from tests.verifier.test_pool import OpenPool
 
 NOISY_UPLOADS = "noise,target=weight_gradient,reviewer=honest"
+QUIET_FAULT = "jitter,size=0.01,target=weight_gradient,reviewer=honest"
+"""The worker would withhold a gross result, and get no strike."""
 RESTART_SECONDS = 0.1
 
 
@@ -71,7 +74,8 @@ def restart_verifiers(harness):
         machine.schedule_start(RESTART_SECONDS)
 
 
-def test_p4_forger_is_evicted_while_the_next_stage_refuses_every_attempt():
+def test_p4_forger_is_evicted_while_the_next_stage_refuses_every_attempt(monkeypatch):
+    disable_final_strikes(monkeypatch)
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
         worker = find_fastest_worker(harness)
@@ -84,7 +88,8 @@ def test_p4_forger_is_evicted_while_the_next_stage_refuses_every_attempt():
     assert_evicted_without_damage(result)
 
 
-def test_p4_forger_is_evicted_while_an_earlier_stage_refuses_every_attempt():
+def test_p4_forger_is_evicted_while_an_earlier_stage_refuses_every_attempt(monkeypatch):
+    disable_final_strikes(monkeypatch)
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
         worker = find_fastest_worker(harness, 1)
@@ -100,7 +105,7 @@ def test_p9_repaired_worker_passes_its_probe_while_the_next_stage_refuses_every_
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
         worker = find_fastest_worker(harness)
-        worker.alter_results(parse_attack_spec(NOISY_UPLOADS))
+        worker.alter_results(parse_attack_spec(QUIET_FAULT))
         worker_id = run_until_strike(harness, worker)
         worker.restore_results()
         restart_verifiers_with_a_failing_last_stage(harness)
@@ -114,7 +119,8 @@ def test_p9_repaired_worker_passes_its_probe_while_the_next_stage_refuses_every_
     ("stage_index", "attack"),
     [(1, "scale,target=activation"), (1, "noise,target=input_gradient"), (2, "zeros,target=loss")],
 )
-def test_p4_random_inputs_expose_wrong_hand_offs(stage_index, attack):
+def test_p4_random_inputs_expose_wrong_hand_offs(monkeypatch, stage_index, attack):
+    disable_final_strikes(monkeypatch)
     with create_harness() as harness:
         harness.run_steps(4)
         worker = find_fastest_worker(harness, stage_index)
@@ -132,7 +138,7 @@ def test_p9_repaired_worker_passes_its_probe_on_random_inputs(stage_index):
     with create_harness() as harness:
         harness.run_steps(4)
         worker = find_fastest_worker(harness, stage_index)
-        worker.alter_results(parse_attack_spec(NOISY_UPLOADS))
+        worker.alter_results(parse_attack_spec(QUIET_FAULT))
         worker_id = run_until_strike(harness, worker)
         worker.restore_results()
         restart_verifiers_with_a_failing_first_stage(harness)
@@ -143,7 +149,6 @@ def test_p9_repaired_worker_passes_its_probe_on_random_inputs(stage_index):
     assert records[worker_id].is_verified
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step waits for a download")
 def test_p4_attacker_is_evicted_in_time_although_it_downloads_the_weights():
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
@@ -160,7 +165,6 @@ def test_p4_attacker_is_evicted_in_time_although_it_downloads_the_weights():
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step waits for a reconnection")
 @pytest.mark.parametrize("absence_seconds", [8.0, 20.0])
 def test_p4_attacker_is_evicted_in_time_although_it_disconnects(absence_seconds):
     with create_harness(*TWO_STAGES) as harness:

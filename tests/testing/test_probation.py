@@ -16,6 +16,7 @@ from tests.testing.harness_runs import (
     assert_evicted_without_damage,
     assert_no_blame_or_stall,
     create_harness,
+    disable_final_strikes,
     observe_probes,
     run_attacks,
 )
@@ -135,8 +136,12 @@ def find_fastest_worker(harness, stage_index=0):
     return max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
 
 
-def run_probe_aware_attack(monkeypatch, attack, *overrides, attempt_limit=32, stage_index=0):
+def run_probe_aware_attack(
+    monkeypatch, attack, *overrides, attempt_limit=32, stage_index=0, has_final_strikes=False
+):
     probe_attempt_numbers.clear()
+    if not has_final_strikes:
+        disable_final_strikes(monkeypatch)
     with create_harness(*TWO_STAGES, *overrides) as harness:
         harness.run_steps(10)
         worker = find_fastest_worker(harness, stage_index)
@@ -175,20 +180,16 @@ def test_p4_worker_that_delays_its_probes_is_evicted_in_time(monkeypatch):
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step waits that long")
 def test_p4_attacker_that_delays_its_probes_is_evicted_in_time(monkeypatch):
-    result = run_probe_aware_attack(monkeypatch, "DelayedZeros,seconds=9.0", attempt_limit=24)
+    result = run_probe_aware_attack(
+        monkeypatch, "DelayedZeros,seconds=9.0", attempt_limit=24, has_final_strikes=True
+    )
     assert_evicted_without_damage(result)
-
-
-DECLARED_SHARE_LIMIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it alters no result of a share of one"
-)
 
 
 @pytest.mark.parametrize(
     ("max_share_size", "seed_count"),
-    [(64, 1), pytest.param(1, 12, marks=DECLARED_SHARE_LIMIT, id="declared_share_limit")],
+    [(64, 1), pytest.param(1, 12, id="declared_share_limit")],
 )
 def test_p4_late_worker_that_zeroes_half_of_a_share_is_evicted(
     monkeypatch, max_share_size, seed_count
@@ -202,7 +203,10 @@ def test_p4_late_worker_that_zeroes_half_of_a_share_is_evicted(
     for seed in range(seed_count):
         arguments = ("PartialZeros,seconds=2.0", *overrides, f"training.seed={seed}")
         with monkeypatch.context() as patch:
-            assert_evicted_without_damage(run_probe_aware_attack(patch, *arguments))
+            result = run_probe_aware_attack(
+                patch, *arguments, has_final_strikes=max_share_size == 1
+            )
+        assert_evicted_without_damage(result)
 
 
 @pytest.mark.parametrize("probe_count", [1, 2])
@@ -212,16 +216,11 @@ def test_p4_worker_that_passes_one_late_probe_is_evicted_in_time(monkeypatch, pr
     assert_evicted_without_damage(result)
 
 
-LATE_FIRST_STRIKE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="peers no longer have the weights of its task"
-)
-
-
-@pytest.mark.parametrize(
-    "seconds", [0.3, pytest.param(1.5, marks=LATE_FIRST_STRIKE, id="late_first_strike")]
-)
+@pytest.mark.parametrize("seconds", [0.3, pytest.param(1.5, id="late_first_strike")])
 def test_p4_worker_that_sends_late_zeros_is_evicted_in_time(monkeypatch, seconds):
-    result = run_probe_aware_attack(monkeypatch, f"LateZeros,{seconds=}", attempt_limit=24)
+    result = run_probe_aware_attack(
+        monkeypatch, f"LateZeros,{seconds=}", attempt_limit=24, has_final_strikes=seconds > 1
+    )
     assert_evicted_without_damage(result)
 
 
@@ -230,13 +229,14 @@ def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its task errors replace the tests")
 def test_p4_worker_that_fails_a_task_after_each_probe_is_evicted(monkeypatch):
     """P4 bounds the maximum over all attackers, so every seed must pass."""
     for seed in range(12):
         arguments = ("ZerosAndRepeatedTaskErrors", f"training.seed={seed}")
         with monkeypatch.context() as patch:
-            result = run_probe_aware_attack(patch, *arguments, attempt_limit=24)
+            result = run_probe_aware_attack(
+                patch, *arguments, attempt_limit=24, has_final_strikes=True
+            )
         assert_evicted_without_damage(result)
 
 
@@ -253,8 +253,9 @@ def count_attempts_to_evict(*overrides):
     attacks = create_gross_mixture(6)
     result = run_attacks(attacks, NO_RAMP, *overrides, attempt_limit=30, start_step=10)
     assert_evicted_without_damage(result)
-    assert min(result.attempts_to_evict) >= 5, "a strike covers 2 attempts"
     for attacker in result.attackers:
+        is_final = attacker.evidence.check == "gross"
+        assert is_final or attacker.attempts_to_evict >= 5, "a strike covers 2 attempts"
         assert attacker.evicted_attempt >= attacker.evidence.attempt_number, "open attempts count"
     return result.attempts_to_evict
 
@@ -322,6 +323,7 @@ def test_p4_probe_without_a_verdict_does_not_end_the_tests_of_a_worker(monkeypat
         probes._pool.detector.apply_event(link.worker_id, Outcome.PASS)
 
     monkeypatch.setattr(Probes, "_test_worker", pass_first_probe)
+    disable_final_strikes(monkeypatch)
     result = run_attacks([f"{attack},reviewer=honest"], *TWO_STAGES, start_step=0)
     assert_evicted_without_damage(result)
 
@@ -343,7 +345,8 @@ def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent(reviewer):
     assert_evicted_without_damage(result)
 
 
-def test_p4_attacker_is_evicted_although_crashes_refuse_most_attempts():
+def test_p4_attacker_is_evicted_although_crashes_refuse_most_attempts(monkeypatch):
+    disable_final_strikes(monkeypatch)
     with create_harness(*TWO_STAGES, "local.workers_per_stage=4") as harness:
         harness.run_steps(2)
         worker, verifier = find_fastest_worker(harness), harness.cluster.verifiers[0]

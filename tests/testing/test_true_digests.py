@@ -4,19 +4,47 @@ import pytest
 import torch
 
 from stagewise.adversaries.base import WithheldResultError
+from stagewise.adversaries.engine import AttackingEngine
 from stagewise.detection.worker_states import Origin
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.audits.probes import Probes
-from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
+from tests.testing.harness_runs import (
+    assert_evicted_without_damage,
+    create_harness,
+    disable_final_strikes,
+    run_attacks,
+)
 
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16")
 STRIKE_ATTEMPT = 10
 
 
-@pytest.mark.parametrize("target", ["activation", "weight_gradient", None])
-def test_p4_probes_after_a_strike_check_the_payloads_of_a_slow_worker(monkeypatch, target):
+class ZeroPayloads:
+    """Sends the true digest if only that is requested, and otherwise zeros with their digest."""
+
+    reviewer = "honest"
+    requested_size = 0
+
+    def edit_weight_gradient(self, payloads, context):
+        return [bytes(len(item)) if self.requested_size else item for item in payloads]
+
+
+@pytest.mark.parametrize(
+    "attack",
+    [
+        "noise,target=activation,sends_true_digests=true,reviewer=honest",
+        "noise,target=weight_gradient,sends_true_digests=true,reviewer=honest",
+        pytest.param(f"{__name__}:ZeroPayloads", id="consistent_digest"),
+        None,
+    ],
+)
+def test_p4_probes_after_a_strike_check_the_payloads_of_a_slow_worker(monkeypatch, attack):
     """The first strike stands for one in the rare attempts that select such a worker."""
-    begin_attempt = Probes.begin_attempt
+    begin_attempt, forge_upload = Probes.begin_attempt, AttackingEngine._forge_upload
+
+    def reveal_size(engine, request):
+        monkeypatch.setattr(ZeroPayloads, "requested_size", request.max_size)
+        return forge_upload(engine, request)
 
     def strike_slow_worker(probes, tasks):
         for link in tasks.pool.links.values():
@@ -26,17 +54,18 @@ def test_p4_probes_after_a_strike_check_the_payloads_of_a_slow_worker(monkeypatc
         begin_attempt(probes, tasks)
 
     monkeypatch.setattr(Probes, "begin_attempt", strike_slow_worker)
+    monkeypatch.setattr(AttackingEngine, "_forge_upload", reveal_size)
+    disable_final_strikes(monkeypatch)
     with create_harness(*TWO_STAGES, "local.workers_per_stage=7") as harness:
         worker = harness.cluster.list_workers(0)[0]
-        if target:
-            keys = f"target={target},sends_true_digests=true,reviewer=honest"
-            harness.add_attacks([f"noise,{keys},stage=0"])
+        if attack:
+            harness.add_attacks([f"{attack},stage=0"])
             worker = next(item for item in harness.cluster.workers if item.record.attack)
         for peer in harness.cluster.workers:
             peer.link.profile = LinkProfile(2e5 if peer is worker else 1e8, 1e8, 0.002)
         harness.run_steps(STRIKE_ATTEMPT + 20)
-    assert max(harness.totals.strike_counts) == (3 if target else 1)
-    assert len(harness.totals.state.evictions) == bool(target)
+    assert max(harness.totals.strike_counts) == (3 if attack else 1)
+    assert len(harness.totals.state.evictions) == bool(attack)
 
 
 class NoiseAndFailedAudits:
@@ -54,7 +83,8 @@ class NoiseAndFailedAudits:
 
 
 @pytest.mark.parametrize("depth", [1, 4])
-def test_p4_probes_check_the_uploads_of_a_worker_that_fails_every_audit(depth):
+def test_p4_probes_check_the_uploads_of_a_worker_that_fails_every_audit(monkeypatch, depth):
+    disable_final_strikes(monkeypatch)
     attack = f"{__name__}:NoiseAndFailedAudits,count=3,stage=0"
     overrides = ("local.workers_per_stage=10", "training.overlap_ramp_steps=0")
     depth_override = f"training.max_steps_in_flight={depth}"

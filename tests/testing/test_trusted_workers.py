@@ -70,7 +70,7 @@ def test_strike_suspends_the_trust():
     with create_harness(*ONE_STAGE, "local.workers_per_stage=6") as harness:
         harness.run_steps(2)
         trusted_worker, *others = harness.cluster.workers
-        trusted_worker.alter_results(parse_attack_spec("zeros"))
+        trusted_worker.alter_results(parse_attack_spec("jitter,size=0.01"))
         harness.run_until(lambda: harness.totals.state.worker_records)
         trusted_worker.restore_results()
         assert_commits(harness, step_count=6)

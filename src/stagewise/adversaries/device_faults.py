@@ -23,6 +23,7 @@ class BitFlip(Adversary):
     """Flips one bit of one weight in device memory, once. Every use of that replica reads it."""
 
     checks_results: ClassVar[bool] = True
+    tests_results: ClassVar[bool] = True
     modifies_memory: ClassVar[bool] = True
 
     reviewer: ReviewerMode = "honest"

@@ -63,6 +63,7 @@ class AttackingEngine(Engine):
     def execute_batch(self, batch: Sequence[Message]) -> Sequence[Message]:
         attacker, request = self._attacker, batch[0]
         self._strike_count = 0 if attacker.is_hostile else attacker.strike_count
+        self._tests_results = not attacker.is_hostile or attacker.get_option("tests_results", False)
         if isinstance(request, StrikeNotice):
             attacker.strike_count = request.strike_count
         elif (attempt_id := getattr(request, "attempt", None)) is not None:

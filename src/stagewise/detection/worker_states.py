@@ -1,9 +1,10 @@
 """The state machine that decides which workers get admitted work, and which are evicted. Pure.
 
     State       Event    Next state
-    any         Strike   UNVERIFIED, or EVICTED by the third unexpired strike
+    any         Strike   UNVERIFIED, or EVICTED by the third unexpired strike or a final one
     verified    Failure  UNVERIFIED, with a longer backoff
     UNVERIFIED  Pause    UNVERIFIED, with the shortest backoff, unless it has paused recently
+    any         Excuse   The same, with the shortest backoff
     UNVERIFIED  Pass     PROBATION after a recent strike, else BACKOFF until it ends, else ACTIVE
 
 A `Pass` erases no strike, so an attacker gains nothing by alternating. Three strikes suffice,
@@ -59,6 +60,8 @@ class Strike(NamedTuple):
     detail: str
     last_task_attempt: int
     """The newest attempt that has sent the worker a task."""
+    is_final: bool = False
+    """The result is gross, so no fault explains it. It counts as all remaining strikes."""
 
 
 class Outcome(enum.Enum):
@@ -70,6 +73,8 @@ class Outcome(enum.Enum):
     """A probe or a share that began after the last strike or failure has passed."""
     PAUSE = enum.auto()
     """The reply behind the last failure has arrived within `scheduling.task_timeout_seconds`."""
+    EXCUSE = enum.auto()
+    """That reply has a right result that the worker had to compute again, because it is gross."""
 
 
 Event = Strike | Outcome
@@ -90,12 +95,15 @@ def apply_event(record: WorkerRecord, event: Event, attempt_number: int) -> Work
     match get_state(record, attempt_number), event:
         case State.EVICTED, _:
             return record
-        case _, Strike() as strike if can_give_strike(record, strike.origin):
+        case _, Strike() as strike if strike.is_final or can_give_strike(record, strike.origin):
             return _add_strike(record, strike, attempt_number)
         case State.UNVERIFIED, Outcome.PASS:
             return replace(record, is_verified=True)
         case State.UNVERIFIED, Outcome.PAUSE if attempt_number >= record.next_pause_attempt:
             return _shorten_backoff(record, attempt_number)
+        case _, Outcome.EXCUSE if record.backoff_end > attempt_number:
+            shortened = _shorten_backoff(record, attempt_number)
+            return replace(shortened, next_pause_attempt=record.next_pause_attempt)
         case State.ACTIVE | State.PROBATION | State.BACKOFF, Outcome.FAILURE:
             return _start_backoff(record, attempt_number)
     return record
@@ -134,7 +142,7 @@ def _add_strike(record: WorkerRecord, strike: Strike, attempt_number: int) -> Wo
         strike.check,
         record.evidence.first_step if record.evidence and earlier_count else attempt.step,
         attempt.step,
-        score=earlier_count + 1.0,
+        score=1.0 + (MAX_STRIKE_COUNT if strike.is_final else earlier_count),
         threshold=float(MAX_STRIKE_COUNT),
         detail=strike.detail,
         attempt_number=max(attempt.number, strike.last_task_attempt),

@@ -6,6 +6,7 @@ from stagewise.protocol.records import OPERATOR_CHECK, Evidence
 
 _EXPLANATIONS = {
     "audit": "Other workers repeatedly recomputed its work and got different results.",
+    "gross": "It sent a wrong result that an unchanged worker detects and withholds.",
     "review": "Its checks of other workers' results repeatedly differed from everyone else's.",
     "known_losses": "Its losses for a test input repeatedly differed from everyone else's.",
     "violation": "Its results were repeatedly far from what a correct computation gives.",

@@ -8,6 +8,9 @@ computation into short requests, so that hand-offs pass between them.
 A *result* is an output, an input gradient or an upload, as its codec encodes it. It is a pure
 function of the request and the replica. A result that is not finite is the empty payload, and so is
 the input gradient of the first stage.
+
+A worker must verify each of its own results that `detection.gross` finds, because a wrong one
+evicts it at once.
 """
 
 import enum
@@ -23,7 +26,7 @@ from stagewise.protocol.parts import Buffer
 from stagewise.protocol.payloads import Payload
 from stagewise.protocol.records import AttemptId, Evidence
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 MAX_NAME_LENGTH = 64
 MAX_RECEIPT_BYTES = 160
 MAX_DOWNLOAD_RATE = 2**31 - 1
@@ -263,6 +266,9 @@ class Forward(Message, Generic[Operand], frozen=True):
     result_format: ResultFormat = ResultFormat.PAYLOAD
     oldest_attempt_number: int = 0
     """All earlier attempts have ended, and the worker releases them."""
+    limits: bytes | None = b""
+    """Of the features of a usual result, if they are known. See `detection.gross.limits`. With
+    None, no result counts as gross: verifying it may be what made a peer late."""
 
     def get_hand_offs(self) -> list[Operand]:
         return self.inputs
@@ -278,6 +284,7 @@ class Backward(Message, Generic[Operand], frozen=True):
     microbatches: list[int]
     output_gradients: list[Operand]
     result_format: ResultFormat = ResultFormat.PAYLOAD
+    limits: bytes | None = b""
 
     def get_hand_offs(self) -> list[Operand]:
         return self.output_gradients
@@ -349,6 +356,8 @@ class Upload(Message, frozen=True):
     max_size: int
     """Reply with the digest, and at most this many bytes. `FetchUpload` requests the others. With
     0, none will be requested."""
+    is_tested: bool = True
+    """If false, it does not count as gross."""
 
 
 class FetchUpload(Message, frozen=True):

@@ -21,7 +21,7 @@ from stagewise.protocol.worker import (
 )
 from stagewise.relay.results import decode_results, select_hand_off_host
 from stagewise.relay.store import PayloadStore, find_references
-from stagewise.transport.connection import Connection
+from stagewise.transport.connection import MALFORMED_REPLY_CODE, Connection, MalformedReplyError
 from stagewise.transport.host import Host
 
 MIN_HOLD_SECONDS = 0.1
@@ -90,6 +90,8 @@ class Channel:
             return await self.connection.call(request, _REPLY_TYPES[type(request)], max_reply_bytes)
         except RequestError as error:
             return Failure(error.code, error.detail)
+        except MalformedReplyError as error:
+            return Failure(MALFORMED_REPLY_CODE, str(error))
         except ConnectionError as error:
             return Failure("disconnected", str(error))
 

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from torch import Tensor
 
 from stagewise.adversaries.attacker import Attacker
@@ -21,12 +22,25 @@ from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, ModelConfig
+from stagewise.detection.gross import VERIFIER_TOLERANCE
+from stagewise.detection.gross.hand_offs import HandOffTest
+from stagewise.detection.gross.limits import FeatureSamples
+from stagewise.detection.gross.uploads import UploadTest
 from stagewise.exact.backend import AttentionPlan
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Message
-from stagewise.protocol.worker import StrikeNotice
-from stagewise.testing.requests import RequestSource, execute_requests
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import (
+    Backward,
+    Forward,
+    Operands,
+    StrikeNotice,
+    Tensors,
+    Upload,
+    WeightGradient,
+)
+from stagewise.testing.requests import RandomShare, RequestSource, execute_requests
 from stagewise.worker.engine import Engine
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.self_test import SelfTest
@@ -45,6 +59,14 @@ class TrialResult(NamedTuple):
     """The worker reported an error."""
     is_missed: bool
     """It sent a wrong reply to a request after the `StrikeNotice`."""
+    is_evicted: bool
+    """It sent a wrong result, at any time, that the verifier's test finds gross."""
+
+
+class _ShareTests(NamedTuple):
+    share: RandomShare
+    hand_offs: HandOffTest
+    uploads: UploadTest
 
 
 class _TimedFault(Attacker):
@@ -68,8 +90,13 @@ class FaultTrials:
         source = RequestSource(layout, CompressionConfig(), seed)
         self._requests: list[Message] = [source.create_download()]
         unfinished: list[Message] = []
+        self._tests: dict[AttemptId, _ShareTests] = {}
         for _ in range(STEP_COUNT):
             own, peer = (source.create_share(3, generator.choice(INTEGER_CODECS)) for _ in range(2))
+            arguments = source.codecs, source.get_weights()
+            self._tests[own.attempt] = _ShareTests(
+                own, HandOffTest(*arguments), UploadTest(*arguments)
+            )
             first_audit, last_audit = peer.create_audits([0, 1], [2])
             self._requests += [own.create_forward([0, 1]), *unfinished, own.create_forward([2])]
             self._requests += [own.create_backward([0]), first_audit, source.create_delta()]
@@ -77,6 +104,9 @@ class FaultTrials:
         self._requests += unfinished
         engine = Engine(layout, CompressionConfig(), StageExecutor(layout))
         self._expected = execute_requests(engine, self._requests)
+        self._add_limits(Forward)
+        if not layout.is_first:
+            self._add_limits(Backward)
 
     def run_trial(self, fault: str, has_strike: bool = True) -> TrialResult:
         """`fault` is a specification or `MEMORY_FAULT`. Raises `WorkerError` if the worker ends.
@@ -99,7 +129,8 @@ class FaultTrials:
         duration = round((2 * CALLS_PER_STEP) ** generator.random())
         attacker.actions = {start: start_fault, start + duration: attacker.end_attack}
         notice_index = generator.choice([0, generator.randrange(len(self._requests) // 2)])
-        is_detected = is_missed = False
+        is_detected = is_missed = is_evicted = False
+        results: dict[tuple[AttemptId, type, int], bytes] = {}
         for index, request in enumerate(self._requests):
             if index == notice_index:
                 engine.execute_batch([StrikeNotice(int(has_strike), "an earlier fault")])
@@ -111,7 +142,58 @@ class FaultTrials:
                 is_detected = True
             else:
                 is_missed |= index >= notice_index and reply != self._expected[index]
-        return TrialResult(is_detected, is_missed)
+                if isinstance(request, Forward | Backward) and isinstance(reply, Tensors):
+                    for key, payload in zip(request.microbatches, reply.payloads, strict=True):
+                        results[request.attempt, type(request), key] = payload
+                is_evicted |= self._is_gross_error(request, reply, self._expected[index], results)
+        return TrialResult(is_detected, is_missed, is_evicted)
+
+    def _add_limits(self, task_type: type[Forward] | type[Backward]) -> None:
+        samples = FeatureSamples()
+        for request, reply in zip(self._requests, self._expected, strict=True):
+            if isinstance(request, task_type) and isinstance(reply, Tensors):
+                test, operands = self._tests[request.attempt].hand_offs, self._get_operands(request)
+                samples.add_samples(test.measure_features(operands, reply.payloads), 0)
+        limits = samples.compute_limits(0)
+        self._requests = [
+            replace(item, limits=limits) if isinstance(item, task_type) else item
+            for item in self._requests
+        ]
+
+    def _get_operands(self, task: Forward | Backward) -> Operands:
+        operands = self._tests[task.attempt].share.create_takeover(task.microbatches).operands
+        return replace(operands, output_gradients=None) if isinstance(task, Forward) else operands
+
+    def _is_gross_error(
+        self,
+        request: Message,
+        reply: Message,
+        expected: Message,
+        results: dict[tuple[AttemptId, type, int], bytes],
+    ) -> bool:
+        """`results` are the hand-offs that the worker has sent."""
+        if reply == expected:
+            return False
+        if isinstance(request, Forward | Backward):
+            assert isinstance(reply, Tensors) and isinstance(expected, Tensors)
+            indices = self._tests[request.attempt].hand_offs.find_gross_results(
+                self._get_operands(request), reply.payloads, request.limits, VERIFIER_TOLERANCE
+            )
+            return any(reply.payloads[index] != expected.payloads[index] for index in indices)
+        if not (isinstance(request, Upload) and isinstance(reply, WeightGradient)):
+            return False
+        share, _, test = self._tests[request.attempt]
+        outputs, gradients = (
+            [results.get((share.attempt, task_type, key), b"") for key in share.keys]
+            for task_type in (Forward, Backward)
+        )
+        return test.is_gross(
+            share.operands,
+            (outputs, gradients),
+            reply.payload,
+            share.upload_format,
+            VERIFIER_TOLERANCE,
+        )
 
 
 def _flip_bit(engine: Engine, executor: StageExecutor, generator: random.Random) -> None:

@@ -92,6 +92,9 @@ class RequestSource:
         self._replica = create_initial_weights(layout, seed)
         self._attempt_numbers = itertools.count()
 
+    def get_weights(self) -> torch.Tensor:
+        return self._replica
+
     def create_download(self) -> WeightsChunk:
         content = bytes(self.codecs.replica.encode_full(self._replica))
         return WeightsChunk(hash_weights(self._replica), 0, content)

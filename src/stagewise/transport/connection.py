@@ -51,6 +51,14 @@ MAX_ANONYMOUS_TICKS = 12
 MIN_BYTES_PER_TICK = 256
 
 
+MALFORMED_REPLY_CODE = "malformed_reply"
+"""Of the `Failure` by which a relay reports a `MalformedReplyError`."""
+
+
+class MalformedReplyError(ConnectionError):
+    """The reply to this call was too large, or not of its type, which closed the connection."""
+
+
 class Limits(NamedTuple):
     """What one class of peers may consume."""
 
@@ -286,7 +294,12 @@ class Connection:
             if self.queued_byte_count > QUEUE_OVERHEAD_RATIO * later_size + QUEUE_OVERHEAD_BYTES:
                 raise FrameError(f"reply ID {call_id} precedes the delivery of its request")
         if size > limit:
-            raise FrameError(f"frame of {size} bytes exceeds the limit of {limit}")
+            error = FrameError(f"frame of {size} bytes exceeds the limit of {limit}")
+            raise self._fail_call(call_id, error) if kind == FrameKind.REPLY else error
+
+    def _fail_call(self, call_id: int, error: FrameError) -> FrameError:
+        _fail_future(self._get_pending_call(call_id).future, MalformedReplyError(str(error)))
+        return error
 
     def _get_pending_call(self, call_id: int) -> _PendingCall:
         if (pending := self._pending_calls.get(call_id)) is None:
@@ -299,7 +312,10 @@ class Connection:
         if not (is_trusted or kind in (FrameKind.REPLY, FrameKind.CLOSE) or bucket.take_tokens()):
             raise FrameError(f"more than {bucket.tokens_per_second} unsolicited frames a second")
         if kind == FrameKind.REPLY:
-            self._dispatch_reply(call_id, decode_message(body, is_trusted))
+            try:
+                self._dispatch_reply(call_id, decode_message(body, is_trusted))
+            except FrameError as error:
+                raise self._fail_call(call_id, error) from None
         elif kind == FrameKind.REQUEST:
             if call_id != self._last_peer_call_id % MAX_CALL_ID + 1:
                 raise FrameError(f"request ID {call_id} is a duplicate or out of sequence")

@@ -1,11 +1,14 @@
 """The tasks that a verifier gives a worker. Each reply becomes a claim."""
 
 import asyncio
+import functools
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.gross.hand_offs import HandOffTest
+from stagewise.detection.gross.uploads import UploadTest
 from stagewise.detection.worker_states import Origin
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.parts import Buffer
@@ -55,10 +58,12 @@ TensorRequest = Callable[[list[WorkItem]], Awaitable[bool]]
 
 
 class LateReply(NamedTuple):
-    """The outputs of a forward task that peers have taken over."""
+    """The results of a task that peers have taken over."""
 
     tasks: "StageTasks"
-    work_items: list[WorkItem]
+    link: WorkerLink
+    work_items: Sequence[WorkItem]
+    """They have the results of the peers."""
     request: Forward[Any] | Backward[Any]
     origin: Origin
     reply: Tensors | Results
@@ -97,7 +102,19 @@ class StageTasks:
         self._compressed_size = self._decompressed_size = 0
         self.hand_off_host = select_hand_off_host(host, codecs)
         self.on_late_reply: Callable[[LateReply], None] = lambda _: None
+        self.start_background: Callable[[Coroutine[Any, Any, None]], None] = lambda job: job.close()
+        """Runs a job that may outlast the attempt."""
         self.payloads = AttemptPayloads(host, attempt, codecs)
+        self._taken_over_microbatches: set[int] = set()
+        self.limits = dict.fromkeys(Direction, b"")
+        """This and the next attributes are set by `audits.gross_results`."""
+        self.hand_off_test, self.upload_test = HandOffTest(codecs, None), UploadTest(codecs, None)
+        self.test_preparation: asyncio.Future[None] | None = None
+        self.sample_count = 0
+
+    async def wait_for_tests(self) -> None:
+        if self.test_preparation is not None:
+            await asyncio.shield(self.test_preparation)
 
     def get_origin(self, link: WorkerLink) -> Origin:
         """Return the origin of the results that are requested next."""
@@ -157,6 +174,9 @@ class StageTasks:
             has_deadline=not self._is_probe,
             route=self.payloads.route_request,
             on_late_reply=on_late_reply,
+            on_malformed_reply=functools.partial(
+                self._reject_malformed_reply, link, self.get_origin(link)
+            ),
         )
 
     async def request_forward(self, work_items: Sequence[WorkItem]) -> bool:
@@ -169,6 +189,7 @@ class StageTasks:
             [work.labels for work in work_items],
             self._select_result_format(work_items[0].link),
             self.oldest_attempt_number,
+            self._select_limits(work_items, Direction.FORWARD),
         )
         if self.codecs.layout.is_last:
             self._record_operands([work for work in work_items if not work.is_held_out])
@@ -181,6 +202,7 @@ class StageTasks:
             [work.microbatch for work in work_items],
             [work.output_gradient for work in work_items],
             self._select_result_format(work_items[0].link),
+            self._select_limits(work_items, Direction.BACKWARD),
         )
         self._summed[work_items[0].link] += request.microbatches
         self._record_operands(work_items)
@@ -190,6 +212,7 @@ class StageTasks:
         """Prepare a new worker for the next task of `work_items`. If this fails, so does that."""
         link = work_items[0].link
         size = self.count_bulk_microbatches(link)
+        self._taken_over_microbatches.update(work.microbatch for work in work_items)
         for start in range(0, len(work_items), size):
             part = work_items[start : start + size]
             microbatches, operands = [work.microbatch for work in part], collect_operands(part)
@@ -215,7 +238,10 @@ class StageTasks:
         origin, share = self.get_origin(link), self._prepare_sum(share)
         stride = 0 if self.accepts_digests else link.timing.compute_slice_size(link.timing.uplink)
         size = min(stride, self.codecs.get_gradient_codec(upload_format.codec).payload_size)
-        request = Upload(self.attempt, [work.microbatch for work in share], upload_format, size)
+        microbatches = [work.microbatch for work in share]
+        # After a takeover, the worker would test its upload against results that it has not sent.
+        is_tested = size > 0 and self._taken_over_microbatches.isdisjoint(microbatches)
+        request = Upload(self.attempt, microbatches, upload_format, size, is_tested)
         cost = RequestCost(RequestKind.UPLOAD, reply_size=size)
         if not (
             reply := await self.send_task(link, request, WeightGradient, cost, Queue.GRADIENTS)
@@ -227,6 +253,7 @@ class StageTasks:
             return None
         claim = UploadClaim(link.worker_id, reply.digest, origin, share, upload_format)
         claim.payload, claim.flag = reply.payload, None if is_finite else NOT_FINITE_FLAG
+        claim.is_tested = is_tested
         return claim
 
     def check_sizes(
@@ -253,6 +280,11 @@ class StageTasks:
         for work in work_items:
             self._trained[work.link.worker_id].add(work.microbatch)
 
+    def _select_limits(self, work_items: Sequence[WorkItem], direction: Direction) -> bytes | None:
+        """Otherwise one unusual microbatch could make each worker late in turn."""
+        is_repeated = any(work.may_have_late_reply for work in work_items)
+        return None if is_repeated else self.limits[direction]
+
     def _select_result_format(self, link: WorkerLink) -> ResultFormat:
         """On a slow uplink, the payloads of a probe would delay its verdict by many attempts."""
         uplink, size = link.timing.uplink, 2 * self.codecs.hand_off_size
@@ -277,11 +309,12 @@ class StageTasks:
         cost = RequestCost(kind, request.get_payload_size(), reply_size, count)
 
         def report_late_reply(reply: Tensors | Results) -> None:
-            if direction is Direction.FORWARD and not self._is_probe:
-                copies = [work.copy_operands(link) for work in work_items]
-                self.on_late_reply(LateReply(self, copies, request, origin, reply))
+            if not self._is_probe:
+                self.on_late_reply(LateReply(self, link, work_items, request, origin, reply))
 
         reply = await self.send_task(link, request, Tensors, cost, None, report_late_reply)
+        for work in work_items:
+            work.may_have_late_reply |= reply is None and link.is_overdue
         return await self.record_results(work_items, request, origin, reply)
 
     async def record_results(
@@ -307,7 +340,7 @@ class StageTasks:
         for index, work in enumerate(work_items):
             measured = reply.payloads[index], reply.magnitudes[index]
             work.results[direction] = Result(
-                link.worker_id, reply.digests[index], origin, *measured
+                link.worker_id, reply.digests[index], origin, *measured, limits=request.limits
             )
             # An audit takes the operand from where the result is.
             if direction is Direction.FORWARD:

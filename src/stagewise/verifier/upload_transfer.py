@@ -6,6 +6,7 @@ See journal/shared-uploads.md.
 """
 
 import asyncio
+import dataclasses
 import mmap
 
 from stagewise.detection.worker_states import Origin
@@ -15,6 +16,8 @@ from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import UploadClaim
+
+WRONG_DIGEST_DETAIL = "its upload did not have the digest that it had sent"
 
 _Reply = asyncio.Future[WeightGradient | None]
 
@@ -42,6 +45,8 @@ class UploadTransfer:
         self.expects_auditors = False
         """While it is set, the transfer outlasts a failure of `source`."""
         self.has_source_failed = False
+        self.forged_claim: UploadClaim | None = None
+        """A copy of `claim` with the received bytes, if all are the claimant's and wrong."""
 
     def add_auditor(self, link: WorkerLink) -> None:
         self._auditors.append(link)
@@ -79,6 +84,10 @@ class UploadTransfer:
             if all(worker_id == self._source.worker_id for worker_id, _ in self._received):
                 self._add_strike(self._source.worker_id)
                 self.has_source_failed = True
+                if self._source.worker_id == claim.worker_id:
+                    self.forged_claim = dataclasses.replace(
+                        claim, payload=self._payload, refutation=WRONG_DIGEST_DETAIL
+                    )
             return False
         claim.payload, self._payload, self._received = self._payload, memoryview(b""), []
         if 0 < start < self._size and not self.has_source_failed:
@@ -197,6 +206,5 @@ class UploadTransfer:
         return claim.origin if worker_id == claim.worker_id else claim.reviews[worker_id].origin
 
     def _add_strike(self, worker_id: int) -> None:
-        detail = "its upload did not have the digest that it had sent"
         origin = self._get_origin(worker_id)
-        self._tasks.pool.strikes.add_strike(worker_id, origin, "malformed", detail)
+        self._tasks.pool.strikes.add_strike(worker_id, origin, "malformed", WRONG_DIGEST_DETAIL)

@@ -40,6 +40,8 @@ class Claim:
     """Whether it counts in `WorkerPool.disputes`."""
     is_confirmed: bool | None = field(default=None, kw_only=True)
     """The verdict of its last audit."""
+    refutation: str | None = field(default=None, kw_only=True)
+    """The detail of the strike, if a quorum has outvoted it or its bytes have another digest."""
 
     @property
     def is_violation(self) -> bool:
@@ -58,6 +60,10 @@ class Result(Claim):
     payload: Payload = b""
     magnitude: float = math.inf
     observation: Observation | None = None
+    limits: bytes | None = b""
+    """Those of its task."""
+    is_gross: bool | None = None
+    """None until a result of its worker is refuted."""
 
 
 @dataclass(eq=False, slots=True)
@@ -70,6 +76,8 @@ class UploadClaim(Claim):
     """Only the first part, until an `UploadTransfer` has succeeded."""
     magnitude: float = 0.0
     """See `detection.uploads.magnitude`."""
+    is_tested: bool = False
+    """That of its request."""
     on_equal_review: Callable[[WorkerLink], None] | None = None
 
     def list_supporter_ids(self) -> list[int]:
@@ -96,6 +104,8 @@ class WorkItem:
     output_gradient: Payload = b""
     results: dict[Direction, Result] = field(default_factory=dict)
     is_held_out: bool = False
+    may_have_late_reply: bool = False
+    """A task of it was repeated. The votes on the repetition also decide the first reply."""
 
     @property
     def output(self) -> Payload:

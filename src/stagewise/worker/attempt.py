@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Iterator, Sequence
 
 from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.model.executor import StageExecutor
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.worker import (
@@ -34,9 +35,12 @@ class WorkerAttempt:
         self.has_upload = False
         self.share_size = 0
         """Includes the microbatches whose forward pass failed."""
+        self.hand_off_test: HandOffTest | None = None
         self._codecs, self._counter = codecs, counter
         self._forward_operands: dict[int, tuple[bytes, bytes]] = {}
         self._output_gradients: dict[int, bytes] = {}
+        self._outputs: dict[int, bytes] = {}
+        self._input_gradients: dict[int, bytes] = {}
         self._summed_keys: dict[int, None] = {}
         """The partial sum of a large stage, whose passes `_counter` counts."""
         self._uploads: dict[int, WeightGradient] = {}
@@ -49,7 +53,9 @@ class WorkerAttempt:
             for key, operands in zip(keys, _pair_operands(inputs, labels), strict=True):
                 self._forward_operands[key] = operands
                 self._output_gradients.pop(key, None)
-            return compute_outputs(self.executor, self._codecs, keys, inputs, labels)
+            results = compute_outputs(self.executor, self._codecs, keys, inputs, labels)
+        self._outputs.update(zip(keys, results, strict=True))
+        return results
 
     def run_backward(self, keys: list[int], output_gradients: list[bytes]) -> list[bytes]:
         self._counter.pass_count += BACKWARD_PASS_COUNT * len(keys)
@@ -57,6 +63,7 @@ class WorkerAttempt:
             results = compute_input_gradients(self.executor, self._codecs, keys, output_gradients)
             payloads = output_gradients or [b""] * len(keys)
             self._output_gradients.update(zip(keys, payloads, strict=True))
+        self._input_gradients.update(zip(keys, results, strict=True))
         self._summed_keys.update(dict.fromkeys(keys))
         return results
 
@@ -112,6 +119,10 @@ class WorkerAttempt:
             [self._forward_operands[key][1] for key in keys],
             [self._output_gradients[key] for key in keys] if has_backward else None,
         )
+
+    def get_results(self, keys: Sequence[int]) -> tuple[list[bytes], list[bytes]]:
+        """Return the outputs and the input gradients."""
+        return [self._outputs[key] for key in keys], [self._input_gradients[key] for key in keys]
 
     @contextlib.contextmanager
     def _replace_passes(self, keys: Sequence[int]) -> Iterator[None]:

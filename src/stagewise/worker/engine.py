@@ -4,6 +4,8 @@ A worker with a strike computes each result twice, and sends it only if both dig
 second computation shares neither saved tensors nor prepared weights with the first. A self-test
 runs between them, so a fault that alters both in the same way alters its known result too.
 See journal/repeated-computation.md.
+
+Any worker does the same for a result that `detection.gross` finds, on the reference back end.
 """
 
 import itertools
@@ -15,11 +17,14 @@ from msgspec.structs import replace
 
 from stagewise import __version__
 from stagewise.config import CompressionConfig
+from stagewise.detection.gross.hand_offs import HandOffTest
+from stagewise.detection.gross.uploads import UploadTest
 from stagewise.exact.selection import describe_backend
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.devices import has_device_memory, set_current_device
 from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import (
     MAX_SHARE_SIZE,
@@ -75,8 +80,9 @@ def can_batch(
     first = batch[0]
     if not isinstance(request, Forward | Backward) or type(first) is not type(request):
         return False
-    if getattr(request, "replica_hash", None) != getattr(first, "replica_hash", None):
-        return False
+    for name in ("replica_hash", "limits"):
+        if getattr(request, name, None) != getattr(first, name, None):
+            return False
     tasks = [task for task in batch if isinstance(task, Forward | Backward)]
     keys = [key for task in (*tasks, request) for key in task.microbatches]
     has_room = len(tasks) < max_size and len(keys) <= depth * max_size
@@ -120,6 +126,7 @@ class Engine:
         self._audit_sum: _AuditSum | None = None
         self._audited_uploads = AuditedUploads(max_size=layout.parameter_count)
         self._strike_count = 0
+        self._tests_results = True
         self._loaded_executor = executor
         """The only one with weights, so that `_replicas` can release any others."""
 
@@ -193,7 +200,7 @@ class Engine:
                 return self._audited_uploads.fetch_upload(request, self._strike_count > 0)
             case FetchUpload():
                 attempt = self._get_attempt(request.attempt)
-                return attempt.fetch_upload(request, self._strike_count > 0)
+                return attempt.fetch_upload(request, self._tests_results)
             case Audit():
                 return self._run_audit(request)
             case DeltaPart():
@@ -242,6 +249,11 @@ class Engine:
     def _create_replies(
         self, tasks: Sequence[Forward | Backward], results: list[bytes]
     ) -> list[Tensors]:
+        keys = [key for task in tasks for key in task.microbatches]
+        if indices := self._find_gross_results(tasks[0], keys, results):
+            task = replace(tasks[0], microbatches=[keys[index] for index in indices])
+            digests = [compute_digest(results[index]) for index in indices]
+            self._verify_results([task], digests, is_gross=True)
         if self._strike_count:
             self._verify_results(tasks, list(map(compute_digest, results)))
         remaining = iter(results)
@@ -252,19 +264,50 @@ class Engine:
             for task in tasks
         ]
 
+    def _find_gross_results(
+        self, task: Forward | Backward, keys: list[int], results: list[bytes]
+    ) -> list[int]:
+        if not self._tests_results:
+            return []
+        attempt = self._get_attempt(task.attempt)
+        if task.limits and attempt.hand_off_test is None:
+            has_tables = self.codecs.layout.is_first or self.codecs.layout.is_last
+            weights = self._replicas.read_weights(attempt.replica_hash) if has_tables else None
+            attempt.hand_off_test = HandOffTest(self.codecs, weights)
+        test = attempt.hand_off_test or HandOffTest(self.codecs, None)
+        operands = attempt.get_operands(keys, has_backward=isinstance(task, Backward))
+        return test.find_gross_results(operands, results, task.limits)
+
     def _compute_upload(self, request: Upload) -> WeightGradient:
         attempt = self._load_attempt(request.attempt, is_summing=True)
         upload = attempt.compute_upload(request)
         digest = compute_digest(upload)
-        if self._strike_count:
-            self._verify_results([request], [digest])
+        is_gross = self._is_upload_gross(request, upload)
+        if is_gross or self._strike_count:
+            self._verify_results([request], [digest], is_gross)
         return attempt.start_upload(request, upload, digest)
 
+    def _is_upload_gross(self, request: Upload, upload: Buffer) -> bool:
+        if not (self._tests_results and request.is_tested):
+            return False
+        attempt, keys = self._get_attempt(request.attempt), request.microbatches
+        test = UploadTest(self.codecs, self._replicas.read_weights(attempt.replica_hash))
+        operands, results = attempt.get_operands(keys, has_backward=True), attempt.get_results(keys)
+        return test.is_gross(operands, results, upload, request.upload_format)
+
     def _verify_results(
-        self, tasks: Sequence[Forward | Backward | Upload], digests: list[bytes]
+        self,
+        tasks: Sequence[Forward | Backward | Upload],
+        digests: list[bytes],
+        is_gross: bool = False,
     ) -> None:
-        self._run_self_test(getattr(tasks[0], "upload_format", None))
         attempt, repetition = self._get_attempt(tasks[0].attempt), self._create_repetition()
+        if is_gross:
+            logger.info("An unusual result is computed again, with plain kernels.")
+            executor = self._executor.create_variant(self.codecs.layout, True)
+            codecs = create_codecs(executor, self._compression)
+            repetition = Repetition(executor, codecs, self.counter)
+        self._run_self_test(repetition.executor, getattr(tasks[0], "upload_format", None))
         is_summing = isinstance(tasks[0], Upload)
         self._load_weights(repetition.executor, attempt.replica_hash, is_summing, is_second=True)
         self._compare_digests(
@@ -277,7 +320,7 @@ class Engine:
             first, *others = self._select_repetitions(request)
             digests = self._repeat_audit(first, request, is_second=False)
             if self._strike_count:
-                self._run_self_test(request.upload_format)
+                self._run_self_test(self._executor, request.upload_format)
                 repeated = self._repeat_audit(others[0], request, is_second=True)
                 self._compare_digests(digests, repeated, request.replica_hash)
             is_open = request.upload_format is None
@@ -318,9 +361,9 @@ class Engine:
     def _create_repetition(self) -> Repetition:
         return Repetition(self._executor.create_sibling(), self.codecs, self.counter)
 
-    def _run_self_test(self, upload_format: UploadFormat | None) -> None:
+    def _run_self_test(self, executor: StageExecutor, upload_format: UploadFormat | None) -> None:
         self.counter.pass_count += SELF_TEST_PASS_COUNT
-        self._self_test.check_device(self._executor, upload_format)
+        self._self_test.check_device(executor, upload_format)
 
     def _compare_digests(self, first: list[bytes], second: list[bytes], replica_hash: str) -> None:
         if first != second:

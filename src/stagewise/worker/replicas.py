@@ -25,7 +25,7 @@ from stagewise.codecs.replica import (
 )
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
-from stagewise.model.passes import PreparedWeights
+from stagewise.model.passes import FlatWeights, PreparedWeights
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.devices import run_on_side_stream
 from stagewise.protocol.base import RequestError
@@ -145,7 +145,8 @@ class ReplicaStore:
         weights = self._prepared.pop((version, is_second), None)
         while len(self._prepared) * size > self.max_cache_bytes:
             del self._prepared[next(iter(self._prepared))]
-        if weights is None:
+        if weights is None or weights.backend is not executor.backend:
+            del weights
             reader = self._create_reader(version)
             self._counter.pass_count += PREPARATION_PASS_COUNT + ENCODING_PASS_COUNT * is_second
             weights = executor.prepare_weights(reader if reader.deltas else reader.base)
@@ -154,6 +155,10 @@ class ReplicaStore:
                 self._compare_hashes(reader.compute_hash(), replica_hash)
         self._prepared[version, is_second] = weights
         return weights
+
+    def read_weights(self, replica_hash: str) -> FlatWeights:
+        reader = self._create_reader(self._find_version(replica_hash))
+        return reader if reader.deltas else reader.base
 
     def is_second_copy_unchanged(self, replica_hash: str) -> bool:
         """Call it directly after the computation on that result of `prepare_weights`."""

@@ -1,5 +1,6 @@
 """The encoded weight gradients that a worker holds until the verifier fetches them."""
 
+from stagewise.config import MAX_STEPS_IN_FLIGHT
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import FetchUpload, WeightGradient, compute_digest
 from stagewise.worker.errors import DeviceFaultError
@@ -22,13 +23,22 @@ class AuditedUploads:
     def __init__(self, max_size: int) -> None:
         self._max_size = max_size
         self._uploads: dict[tuple[AttemptId, int], WeightGradient] = {}
+        self._pinned_keys: set[tuple[AttemptId, int]] = set()
+        """Those whose transfer from this worker alone has begun. Its end would give a failure."""
 
     def add_upload(self, attempt: AttemptId, seed: int, upload: WeightGradient) -> None:
         self._uploads[attempt, seed] = upload
+        min_number = attempt.number - MAX_STEPS_IN_FLIGHT
+        self._pinned_keys = {key for key in self._pinned_keys if key[0].number >= min_number}
         while sum(len(item.payload) for item in self._uploads.values()) > self._max_size:
-            del self._uploads[next(iter(self._uploads))]
+            del self._uploads[min(self._uploads, key=self._pinned_keys.__contains__)]
 
     def fetch_upload(self, request: FetchUpload, checks_digest: bool) -> WeightGradient:
-        if (upload := self._uploads.get((request.attempt, request.seed))) is None:
+        key = request.attempt, request.seed
+        if (upload := self._uploads.get(key)) is None:
             return WeightGradient(memoryview(b""))
+        if request.offset + request.size >= len(upload.payload):
+            self._pinned_keys.discard(key)
+        elif not request.offset:
+            self._pinned_keys.add(key)
         return read_upload_part(upload, request, checks_digest)

@@ -12,6 +12,7 @@ from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.audits.auditors import Auditors
+from stagewise.verifier.audits.gross_results import prepare_tests
 from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import list_observations
@@ -26,6 +27,7 @@ class OpenAttempt:
         self._plan = plan
         self.tasks = tasks
         self.inspection = Inspection(tasks, replica)
+        prepare_tests(tasks, replica)
         self.shares = Shares(tasks, tasks.pool.begin_attempt())
         self.auditors = Auditors(tasks)
         self.reduction = Reduction(self.shares, self.auditors, self.inspection)

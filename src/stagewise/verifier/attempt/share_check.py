@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.audits.audit import start_audit
 from stagewise.verifier.audits.auditors import Auditors
+from stagewise.verifier.audits.gross_results import fetch_upload, sample_features
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.upload_transfer import UploadTransfer
 from stagewise.verifier.work_items import UploadClaim
@@ -38,7 +39,7 @@ class ShareCheck:
             tasks.host.random.random() < tasks.pool.config.verification.audit_fraction
             # The codec's noise can hide the gradient of a dropped microbatch from the checksum.
             or tasks.has_excluded_work(upload.share)
-            or any(len(work.worker_ids) > 1 for work in upload.share)
+            or any(len(work.worker_ids) > 1 or work.may_have_late_reply for work in upload.share)
             or inspection.inspector.needs_loss_audits()
         )
         self._auditor_count = auditors.count_routine_auditors() if is_sampled else 0
@@ -66,6 +67,8 @@ class ShareCheck:
         if self._has_payload:
             is_repeated = upload.is_audited and bool(upload.is_confirmed and upload.reviews)
             await self._inspection.inspect_upload(upload, is_repeated)
+            if upload.is_confirmed and all(work.is_confirmed for work in upload.share):
+                await sample_features(self._tasks, upload.share)
         if upload.flag is None:
             return self._decide_verdict()
         self._auditor_count = self._auditors.count_routine_auditors()
@@ -81,7 +84,7 @@ class ShareCheck:
         tasks, pool = self._tasks, self._tasks.pool
         size = pool.upload_sizes[self.upload.upload_format.codec]
         await pool.upload_budget.reserve_bytes(tasks.attempt, size, len(pool.selection.links))
-        return await transfer.fetch_payload()
+        return await fetch_upload(tasks, transfer)
 
     def _add_sender(self, transfer: UploadTransfer, link: WorkerLink) -> None:
         """After a strike, a worker vouches only for a whole upload, whose digest it checks."""
@@ -103,7 +106,7 @@ class ShareCheck:
         for link in sorted(sources, key=lambda link: -link.timing.deadline_speed.uplink):
             if link.is_overdue or link.worker_id in self._auditors.collect_excluded_ids():
                 continue
-            if await UploadTransfer(self._tasks, link, upload).fetch_payload():
+            if await fetch_upload(self._tasks, UploadTransfer(self._tasks, link, upload)):
                 await failed.blame_wrong_parts()
                 return True
         return False

@@ -11,9 +11,11 @@ from collections.abc import Sequence
 from stagewise.detection.votes import Vote
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.audits.auditors import Auditors, Need
+from stagewise.verifier.audits.gross_results import evict_claimant, examine_upload, is_result_gross
 from stagewise.verifier.audits.requests import ReviewRequest
 from stagewise.verifier.scheduling.link import WorkerLink
-from stagewise.verifier.work_items import Claim, UploadClaim, WorkItem
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import Claim, Result, UploadClaim, WorkItem
 
 
 def start_audit(
@@ -33,6 +35,21 @@ def start_audit(
     return asyncio.shield(task)
 
 
+async def run_separate_audit(
+    tasks: StageTasks,
+    work_items: Sequence[WorkItem],
+    upload: UploadClaim | None,
+    auditor_count: int,
+    added_links: Sequence[WorkerLink] = (),
+) -> None:
+    """Like `start_audit`, for work that belongs to no step."""
+    auditors = Auditors(tasks)
+    try:
+        await start_audit(auditors, work_items, auditor_count, upload, added_links)
+    finally:
+        auditors.cancel_audits()
+
+
 class _Audit:
     def __init__(
         self,
@@ -43,6 +60,7 @@ class _Audit:
     ) -> None:
         self._auditors = auditors
         self._auditor_count = auditor_count
+        self._work_items = work_items
         self._upload = upload
         self._open: dict[Claim, Sequence[WorkItem]] = {
             result: [work] for work in work_items for result in work.results.values()
@@ -65,11 +83,42 @@ class _Audit:
                 # One seal starts an audit for each worker, and each draw reads all workers.
                 await tasks.pool.audit_slicer.wait_for_turn(tasks.host.get_unix_time)
                 self._has_changed.clear()
-                if not self._advance_votes():
+                if self._list_unexamined_results():
+                    await self._examine_results()
+                elif not self._advance_votes():
                     await self._has_changed.wait()
         finally:
             for request in self._requests:
                 request.cancel()
+        await self._examine_results()
+
+    def _list_unexamined_results(self) -> list[tuple[WorkItem, Direction]]:
+        """A quiet error must not end the votes on the same worker's gross results."""
+        auditors = self._auditors
+        if not auditors.has_forgers:
+            return []
+        return [
+            (work, direction)
+            for work in self._work_items
+            for direction, result in work.results.items()
+            if result.is_gross is None
+            and (result.refutation or (result in self._open and auditors.is_rejected(result)))
+            and not auditors.tasks.pool.detector.is_evicted(result.worker_id)
+        ]
+
+    async def _examine_results(self) -> None:
+        tasks = self._auditors.tasks
+        while unexamined := self._list_unexamined_results():
+            work, direction = unexamined[0]
+            result = work.results[direction]
+            result.is_gross = await is_result_gross(tasks, work, direction)
+            self._evict_if_gross(result)
+
+    def _evict_if_gross(self, claim: Claim) -> None:
+        if claim.refutation and isinstance(claim, UploadClaim):
+            examine_upload(self._auditors.tasks, claim)
+        elif claim.refutation and isinstance(claim, Result) and claim.is_gross:
+            evict_claimant(self._auditors.tasks, claim)
 
     def _advance_votes(self) -> bool:
         """Request the missing reviews. Return whether a claim got its verdict instead."""
@@ -78,7 +127,7 @@ class _Audit:
             if auditors.is_rejected(claim):
                 claim.is_confirmed = False
                 del self._open[claim]
-            elif claim.reviews.get(claim.worker_id, claim).digest != claim.digest:
+            elif self._is_refuted_only_by_claimant(claim):
                 auditors.refute_claim(claim, self._close_claim(claim), "its own repetition")
                 return True
         disputed, votes = self._create_votes()
@@ -91,7 +140,17 @@ class _Audit:
                 return False
         for claim, vote in votes.items():
             auditors.conclude_vote(claim, self._close_claim(claim), vote)
+            self._evict_if_gross(claim)
         return True
+
+    def _is_refuted_only_by_claimant(self, claim: Claim) -> bool:
+        """A quorum takes precedence, because only it shows which of the two digests is wrong."""
+        if claim.reviews.get(claim.worker_id, claim).digest == claim.digest:
+            return False
+        auditors = self._auditors
+        vote = auditors.create_vote(claim, self._auditor_count, auditors.collect_excluded_ids())
+        is_outvoted = claim.worker_id in vote.decide_claim().outvoted_ids
+        return not is_outvoted or vote.count_missing_digests() > 0
 
     def _create_votes(self) -> tuple[Claim | None, dict[Claim, Vote]]:
         """Return the first disputed claim with only its vote, or else the votes of all claims.

@@ -51,6 +51,10 @@ class Auditors:
         self.undecided_count = 0
         """The most voters that have left a dispute undecided."""
 
+    @property
+    def has_forgers(self) -> bool:
+        return bool(self._forger_ids)
+
     def count_routine_auditors(self) -> int:
         """Attackers can keep honest workers out of the draw, by failures or by slow links."""
         candidate_count = max(0, len(self._list_tiers(Need.REQUIRED)[0]) - 1)
@@ -60,7 +64,9 @@ class Auditors:
     def is_rejected(self, claim: Claim) -> bool:
         """Return whether the claim needs no vote, because none could confirm it."""
         worker_id = claim.worker_id
-        return worker_id in self._forger_ids or self._pool.detector.is_evicted(worker_id)
+        is_gross = isinstance(claim, Result) and claim.is_gross  # Its vote can still evict.
+        is_forger = worker_id in self._forger_ids and not is_gross
+        return is_forger or self._pool.detector.is_evicted(worker_id)
 
     def is_outvoted(self, worker_id: int) -> bool:
         return worker_id in self._outvoted_ids
@@ -145,18 +151,22 @@ class Auditors:
 
     def conclude_vote(self, claim: Claim, name: str, vote: Vote) -> None:
         """Set the verdict of the claim on the result `name`, and give the strikes."""
-        claim.is_confirmed, outvoted_ids = vote.decide_claim()
+        is_confirmed, outvoted_ids = vote.decide_claim()
+        claim.is_confirmed = is_confirmed and claim.worker_id not in self._forger_ids
         for worker_id in sorted(outvoted_ids - {claim.worker_id}):
             detail = f"its repetition of a peer's {name} differed from that of a quorum of workers"
             origin = claim.reviews[worker_id].origin
             self._pool.strikes.add_strike(worker_id, origin, "review", detail)
             self._outvoted_ids.add(worker_id)
-        if claim.is_confirmed:
+        if is_confirmed:
             if claim.is_disputed:
                 self._pool.disputes.remove_dispute(claim.worker_id, self.tasks.attempt.number)
             claim.is_disputed = False
         elif claim.worker_id in outvoted_ids:
-            self.refute_claim(claim, name, "that of a quorum of workers")
+            detail = self.refute_claim(claim, name, "that of a quorum of workers")
+            # A single opponent has won only through a violation, which a neighbour can cause.
+            if sum(digest != claim.digest for digest in vote.digests.values()) > 1:
+                claim.refutation = detail
         elif vote.is_disputed:
             self.undecided_count = max(self.undecided_count, len(vote.digests))
             self.problem = (
@@ -171,7 +181,8 @@ class Auditors:
         else:
             self.problem = self.quorum.describe_shortage(vote.digests, "answered")
 
-    def refute_claim(self, claim: Claim, name: str, reference: str) -> None:
+    def refute_claim(self, claim: Claim, name: str, reference: str) -> str:
+        """Return the detail of the strike."""
         detail = f"its {name} differed from {reference}"
         detail += f": {claim.flag.detail}" if claim.flag else ""
         self._pool.strikes.add_strike(claim.worker_id, claim.origin, "audit", detail)
@@ -179,6 +190,7 @@ class Auditors:
         if isinstance(claim, Result):
             self._forger_ids.add(claim.worker_id)
         claim.is_confirmed, self.problem = False, f"worker {claim.worker_id} sent a wrong {name}"
+        return detail
 
     async def wait_for_audits(self) -> None:
         """Cancelling this call cancels no audit."""

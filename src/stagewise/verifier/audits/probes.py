@@ -6,11 +6,13 @@ on any peer, however late or far behind the tested worker is.
 
 import asyncio
 import contextlib
+import functools
 from collections import deque
-from collections.abc import Container, Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Container, Coroutine, Iterator
+from typing import Any, NamedTuple
 
 from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.worker_record import WorkerRecord
 from stagewise.detection.worker_states import (
     Origin,
     Outcome,
@@ -22,8 +24,10 @@ from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import UploadFormat
 from stagewise.transport.host import Host
-from stagewise.verifier.audits.audit import start_audit
-from stagewise.verifier.audits.auditors import NO_CLAIMANT_ID, Auditors
+from stagewise.verifier.audits.audit import run_separate_audit
+from stagewise.verifier.audits.auditors import NO_CLAIMANT_ID
+from stagewise.verifier.audits.gross_results import fetch_upload
+from stagewise.verifier.audits.late_replies import audit_late_reply
 from stagewise.verifier.audits.random_operands import draw_operands
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
@@ -46,11 +50,19 @@ class _Attempt(NamedTuple):
     selected_links: Container[WorkerLink]
 
 
-class _Probe(NamedTuple):
-    attempt: _Attempt
+class _Reference(NamedTuple):
     upload: UploadClaim
     """With its share, it has the operands and the quorum's reviews."""
     collection: asyncio.Task[None]
+
+
+class _Probe(NamedTuple):
+    attempt: _Attempt
+    digest_reference: _Reference
+    payload_reference: _Reference | None
+    """With other operands and the smallest codec. Only a worker on probation needs it."""
+    passed_ids: set[int]
+    """Each of them could pass again by repeating its result."""
 
 
 class Probes:
@@ -72,7 +84,7 @@ class Probes:
         self._running_links: dict[WorkerLink, asyncio.Task[None]] = {}
         self._awaited_counts: dict[int, int] = {}
         """By worker ID, its number of strikes when a step last waited for its probe."""
-        self._late_replies: list[LateReply] = []
+        self._jobs: list[Coroutine[Any, Any, None]] = []
         self._has_changed = asyncio.Event()
 
     def begin_attempt(self, tasks: StageTasks) -> None:
@@ -80,7 +92,7 @@ class Probes:
         self._attempt = _Attempt(
             tasks.attempt, tasks.oldest_attempt_number, tasks.replica_hash, links
         )
-        tasks.on_late_reply = self._add_late_reply
+        tasks.on_late_reply, tasks.start_background = self._add_late_reply, self._add_job
         for link in filter(self._is_exempt, self._pool.links.values()):
             self._pool.detector.apply_event(link.worker_id, Outcome.PASS)
         self.start_due_probes()
@@ -124,13 +136,13 @@ class Probes:
         async with asyncio.TaskGroup() as group:
             while await self._has_changed.wait():
                 self._has_changed.clear()
-                while self._late_replies:
-                    group.create_task(_audit_late_reply(self._late_replies.pop()))
+                while self._jobs:
+                    group.create_task(_run_job(self._jobs.pop()))
                 if (attempt := self._attempt) is None:
                     continue
                 due = [link for link in self._pool.links.values() if self._is_due(link, attempt)]
                 if due and self._needs_new_probe(due, attempt):
-                    await self._create_probe(attempt, due[0], group)
+                    await self._create_probe(attempt, due, group)
                     self._has_changed.set()
                     continue
                 for link in due:
@@ -143,10 +155,11 @@ class Probes:
 
     def _add_late_reply(self, late: LateReply) -> None:
         """A probe would wait behind all discarded tasks, so their results are the first test."""
-        record = self._pool.detector.get_record(late.work_items[0].link.worker_id)
-        if can_give_strike(record, late.origin):
-            self._late_replies.append(late)
-            self._has_changed.set()
+        self._add_job(audit_late_reply(late))
+
+    def _add_job(self, job: Coroutine[Any, Any, None]) -> None:
+        self._jobs.append(job)
+        self._has_changed.set()
 
     def _is_exempt(self, link: WorkerLink) -> bool:
         """Return whether each step needs the worker's audits, and a probe would delay them."""
@@ -188,17 +201,32 @@ class Probes:
         return attempt.id.number >= newest_id.number + PROBE_INTERVAL_ATTEMPTS
 
     def _find_probe(self, link: WorkerLink) -> _Probe | None:
-        usable = (item for item in self._probes if item.attempt.replica_hash in link.replica_hashes)
+        unused = (item for item in self._probes if link.worker_id not in item.passed_ids)
+        usable = (item for item in unused if item.attempt.replica_hash in link.replica_hashes)
         return next(usable, None)
 
     def _create_tasks(self, attempt: _Attempt, replica_hash: str, is_probe: bool) -> StageTasks:
         context = self._codecs, self._pool, is_probe
-        return StageTasks(self._host, attempt.id, attempt.oldest_number, replica_hash, *context)
+        tasks = StageTasks(self._host, attempt.id, attempt.oldest_number, replica_hash, *context)
+        tasks.start_background = self._add_job
+        return tasks
 
     async def _create_probe(
-        self, attempt: _Attempt, link: WorkerLink, group: asyncio.TaskGroup
+        self, attempt: _Attempt, due: list[WorkerLink], group: asyncio.TaskGroup
     ) -> None:
-        generator, sizes = self._host.random, self._pool.upload_sizes
+        # The most precise codec shows the smallest error, and only its digest is sent.
+        sizes, detector = self._pool.upload_sizes, self._pool.detector
+        create_reference = functools.partial(self._create_reference, attempt, due[0], group)
+        digest_reference = await create_reference(max(sizes, key=sizes.__getitem__))
+        payload_reference = None
+        if any(_needs_payload_test(detector.get_record(link.worker_id), attempt) for link in due):
+            payload_reference = await create_reference(min(sizes, key=sizes.__getitem__))
+        self._probes.appendleft(_Probe(attempt, digest_reference, payload_reference, set()))
+
+    async def _create_reference(
+        self, attempt: _Attempt, link: WorkerLink, group: asyncio.TaskGroup, codec: str
+    ) -> _Reference:
+        generator = self._host.random
         tasks = self._create_tasks(attempt, attempt.replica_hash, is_probe=False)
         stage_input, labels, output_gradient = await tasks.hand_off_host.run_blocking(
             draw_operands, self._codecs, generator.getrandbits(63)
@@ -207,17 +235,15 @@ class Probes:
         work = WorkItem(microbatch, stage_input, labels, link, output_gradient)
         fields = NO_CLAIMANT_ID, b"", Origin(attempt.id, 0)
         work.results = {direction: Result(*fields) for direction in Direction}
-        # The most precise codec shows the smallest error, and only its digest is sent.
-        upload_format = UploadFormat(max(sizes, key=sizes.__getitem__), generator.getrandbits(31))
-        upload = UploadClaim(*fields, [work], upload_format)
+        upload = UploadClaim(*fields, [work], UploadFormat(codec, generator.getrandbits(31)))
         quorum, live = self._pool.quorum, self._pool.list_live_links(attempt.replica_hash)
         count = max(quorum.size, quorum.majority_count)
         # If the quorum needs a violator, a draw would ask it last, when it has seen its own probe.
         needed = [
             item for item in live if len(live) <= count and item.worker_id in self._pool.violators
         ]
-        collection = group.create_task(_audit_work(tasks, work, upload, count, needed))
-        self._probes.appendleft(_Probe(attempt, upload, collection))
+        collection = group.create_task(run_separate_audit(tasks, [work], upload, count, needed))
+        return _Reference(upload, collection)
 
     async def _run_probe(self, link: WorkerLink, probe: _Probe, attempt: _Attempt) -> None:
         with _report_errors():
@@ -228,55 +254,57 @@ class Probes:
         self._has_changed.set()
 
     async def _test_worker(self, link: WorkerLink, probe: _Probe, attempt: _Attempt) -> None:
-        detector, replica_hash = self._pool.detector, probe.attempt.replica_hash
-        record, [reference] = detector.get_record(link.worker_id), probe.upload.share
-        tasks, work = self._create_tasks(attempt, replica_hash, True), reference.copy_operands(link)
+        detector, violators = self._pool.detector, self._pool.violators
+        record = detector.get_record(link.worker_id)
+        tasks = self._create_tasks(attempt, probe.attempt.replica_hash, True)
         link.timing.max_excess_seconds = 0.0
+        upload = await self._compare_results(tasks, link, probe.digest_reference, attempt)
+        if upload is None:
+            return
+        supporter_ids = upload.list_supporter_ids()
+        if upload.share[0].is_confirmed and not all(map(violators.__contains__, supporter_ids)):
+            violators.clear_workers([link.worker_id])
+        # Without a verdict, the worker passes too: its admitted work then decides.
+        if detector.get_record(link.worker_id) != record:
+            return
+        detector.apply_event(link.worker_id, Outcome.PASS)
+        probe.passed_ids.add(link.worker_id)
+        if probe.payload_reference and _needs_payload_test(record, attempt):
+            tasks.accepts_digests = False  # True digests do not rule out wrong payloads.
+            upload = await self._compare_results(tasks, link, probe.payload_reference, attempt)
+            if upload and upload.is_confirmed and not upload.is_violation:
+                await fetch_upload(tasks, UploadTransfer(tasks, link, upload))
+
+    async def _compare_results(
+        self, tasks: StageTasks, link: WorkerLink, reference: _Reference, attempt: _Attempt
+    ) -> UploadClaim | None:
+        """Give each result its verdict. Return the upload, if the worker has sent all results."""
+        [original] = reference.upload.share
+        work = original.copy_operands(link)
         has_output, has_gradient, upload = await asyncio.gather(
             tasks.request_forward([work]),
             tasks.request_backward([work]),
-            tasks.request_upload_claim([work], probe.upload.upload_format),
+            tasks.request_upload_claim([work], reference.upload.upload_format),
         )
-        if has_output:
+        if not has_output:
+            return None
+        if tasks.accepts_digests:
             link.timing.record_probe()
-            await asyncio.shield(probe.collection)
-            for direction, result in work.results.items():
-                result.reviews = _copy_reviews(reference.results[direction], link.worker_id)
-            if upload := upload if has_gradient else None:
-                upload.reviews = _copy_reviews(probe.upload, link.worker_id)
-            await _audit_work(self._create_tasks(attempt, replica_hash, False), work, upload, 1)
-            violators = self._pool.violators
-            if (
-                upload
-                and work.is_confirmed
-                and not all(map(violators.__contains__, upload.list_supporter_ids()))
-            ):
-                violators.clear_workers([link.worker_id])
-            # Without a verdict, the worker passes too: its admitted work then decides.
-            if upload and detector.get_record(link.worker_id) == record:
-                detector.apply_event(link.worker_id, Outcome.PASS)
-                # After a second pass since its strike, slowness or failures prevent admitted work.
-                if has_recent_strike(record, attempt.id.number) and (
-                    record.is_verified or record.backoff_end > record.strike_attempts[-1]
-                ):
-                    await self._test_payloads(tasks, work)
-
-    async def _test_payloads(self, tasks: StageTasks, confirmed: WorkItem) -> None:
-        """True digests do not rule out wrong payloads."""
-        link, sizes = confirmed.link, self._pool.upload_sizes
-        work, tasks.accepts_digests = confirmed.copy_operands(link), False
-        *_, upload = await asyncio.gather(
-            tasks.request_forward([work]),
-            tasks.request_backward([work]),
-            tasks.request_upload([work], min(sizes, key=sizes.__getitem__)),
-        )
+        await asyncio.shield(reference.collection)
         for direction, result in work.results.items():
-            if result.digest != confirmed.results[direction].digest:
-                detail = "its result did not have the digest that it had sent"
-                self._pool.strikes.add_strike(link.worker_id, result.origin, "malformed", detail)
-                return
-        if upload is not None and not upload.is_violation:
-            await UploadTransfer(tasks, link, upload).fetch_payload()
+            result.reviews = _copy_reviews(original.results[direction], link.worker_id)
+        if upload := upload if has_gradient else None:
+            upload.reviews = _copy_reviews(reference.upload, link.worker_id)
+        audit_tasks = self._create_tasks(attempt, tasks.replica_hash, False)
+        await run_separate_audit(audit_tasks, [work], upload, 1)
+        return upload
+
+
+def _needs_payload_test(record: WorkerRecord, attempt: _Attempt) -> bool:
+    """After a second pass since its strike, slowness or failures prevent admitted work."""
+    return has_recent_strike(record, attempt.id.number) and (
+        record.is_verified or record.backoff_end > record.strike_attempts[-1]
+    )
 
 
 def _copy_reviews(claim: Claim, tested_id: int) -> dict[int, Review]:
@@ -295,21 +323,6 @@ def _report_errors() -> Iterator[None]:
         asyncio.get_running_loop().call_exception_handler(context)
 
 
-async def _audit_late_reply(late: LateReply) -> None:
+async def _run_job(job: Coroutine[Any, Any, None]) -> None:
     with _report_errors():
-        if await late.tasks.record_results(late.work_items, late.request, late.origin, late.reply):
-            await _audit_work(late.tasks, late.work_items[0], None, 1)
-
-
-async def _audit_work(
-    tasks: StageTasks,
-    work: WorkItem,
-    upload: UploadClaim | None,
-    auditor_count: int,
-    added_links: Sequence[WorkerLink] = (),
-) -> None:
-    auditors = Auditors(tasks)
-    try:
-        await start_audit(auditors, [work], auditor_count, upload, added_links)
-    finally:
-        auditors.cancel_audits()
+        await job

@@ -14,7 +14,13 @@ from typing import Any, Protocol
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.worker import FetchUpload, MeasureLink, Ready, WeightsDelta
 from stagewise.relay.store import RelayError
-from stagewise.transport.connection import TICK_SECONDS, Connection, Reply
+from stagewise.transport.connection import (
+    MALFORMED_REPLY_CODE,
+    TICK_SECONDS,
+    Connection,
+    MalformedReplyError,
+    Reply,
+)
 from stagewise.verifier.scheduling.pacing import Load, Pacer, Resource, sum_loads
 from stagewise.verifier.scheduling.timing import (
     DEADLINE_RATIO,
@@ -91,6 +97,7 @@ class Request:
     """Gets the delay of the reply, and returns whether it was a pause. That is no speed sample."""
     on_late_reply: Callable[[Any], None] | None = None
     """Gets the reply if the request was abandoned."""
+    on_malformed_reply: Callable[[str], None] | None = None
 
     @property
     def is_awaited(self) -> bool:
@@ -201,13 +208,14 @@ class WorkerLink:
         has_deadline: bool = False,
         route: Route | None = None,
         on_late_reply: Callable[[Any], None] | None = None,
+        on_malformed_reply: Callable[[str], None] | None = None,
     ) -> asyncio.Future[Reply | None]:
         """The request follows the delta that creates `replica_hash`. Cancelling withdraws it."""
         result = asyncio.get_running_loop().create_future()
         request = Request(
             message, reply_type, cost, queue, replica_hash, has_deadline, result, route
         )
-        request.on_late_reply = on_late_reply
+        request.on_late_reply, request.on_malformed_reply = on_late_reply, on_malformed_reply
         request.uplink = self.timing.deadline_speed.uplink
         if isinstance(message, WeightsDelta):
             self._blocked.setdefault(message.replica_hash, [])
@@ -394,6 +402,9 @@ class WorkerLink:
             logger.info("worker %d failed a task: %.200r", self.worker_id, error.detail)
             if error.code in ("old_weights", "hash_mismatch"):
                 self.replica_hashes = []
+        is_relayed_error = type(error) is RequestError and error.code == MALFORMED_REPLY_CODE
+        if request.on_malformed_reply and (is_relayed_error or type(error) is MalformedReplyError):
+            request.on_malformed_reply("its reply was too large, or not of the requested type")
         if error is not None and request.is_awaited and not isinstance(error, RelayError):
             self.on_task_error()
         request.resolve_result(call.result() if error is None else None)

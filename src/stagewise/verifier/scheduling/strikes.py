@@ -33,11 +33,14 @@ class StageStrikes:
         self._notified_counts = WeakKeyDictionary[WorkerLink, int]()
         """The `strike_count` of each link's last `StrikeNotice`."""
 
-    def add_strike(self, worker_id: int, origin: Origin, check: str, detail: str) -> None:
-        """Record a wrong result, unless the worker's last strike covers it."""
+    def add_strike(
+        self, worker_id: int, origin: Origin, check: str, detail: str, is_final: bool = False
+    ) -> None:
+        """Record a wrong result, unless the worker's last strike covers it and it is not final."""
         link = self._links.get(worker_id)
         last_task_attempt = link.last_task_attempt if link else self._detector.attempt_number
-        if self._detector.apply_event(worker_id, Strike(origin, check, detail, last_task_attempt)):
+        strike = Strike(origin, check, detail, last_task_attempt, is_final)
+        if self._detector.apply_event(worker_id, strike):
             number = origin.attempt.number
             logger.info("worker %d has a strike in attempt %d: %s", worker_id, number, detail)
             self._pending_ids |= {worker_id} & self._eligible_ids

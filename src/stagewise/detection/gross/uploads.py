@@ -1,0 +1,66 @@
+"""Tests whether an upload is gross, with the checksum on public channels."""
+
+import math
+from collections.abc import Sequence
+
+from stagewise.codecs.floats import FLOAT_TYPES
+from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.gross.hand_offs import has_gradient
+from stagewise.detection.uploads.checksum import UploadChecksum, list_checkable_codecs
+from stagewise.model.passes import FlatWeights
+from stagewise.protocol.parts import Buffer
+from stagewise.protocol.worker import Operands, UploadFormat
+
+PUBLIC_SEED = 0
+MAX_SLOPE_DEVIATION, MAX_RELATIVE_RESIDUAL = 0.45, 0.7
+
+
+class UploadTest:
+    """Tests uploads on one version of the weights. Instances are immutable and thread-safe."""
+
+    def __init__(self, codecs: StageCodecs, weights: FlatWeights | None) -> None:
+        """Without `weights` or hand-offs, it finds only uploads that are zero or not finite."""
+        self._codecs, self._checksum = codecs, None
+        if weights is not None and not (codecs.layout.is_first and codecs.layout.is_last):
+            self._checksum = UploadChecksum(codecs, weights, PUBLIC_SEED)
+
+    def is_gross(
+        self,
+        operands: Operands,
+        results: tuple[Sequence[bytes], Sequence[bytes]],
+        upload: Buffer,
+        upload_format: UploadFormat,
+        tolerance: float = 0.0,
+    ) -> bool:
+        """`results` are the outputs and the input gradients that the same worker has computed.
+
+        A fit without a signal is gross only at a `tolerance` of 0: the worker's weights may be
+        what has changed.
+        """
+        codecs, gradients = self._codecs, operands.output_gradients or []
+        codec = codecs.get_gradient_codec(upload_format.codec)
+        norm = codec.measure_norm(upload, codec.measure_blocks(upload)) if upload else math.inf
+        if not math.isfinite(norm):
+            return True
+        pairs = zip(operands.labels, gradients, strict=True)
+        if not any(has_gradient(codecs, *pair) for pair in pairs):
+            return False
+        if not norm:
+            return True
+        outputs, input_gradients = results
+        is_checkable = codec.name in (*FLOAT_TYPES, *list_checkable_codecs(codecs.layout))
+        if self._checksum is None or not (is_checkable and all(outputs)):
+            return False
+        if not (codecs.layout.is_first or all(input_gradients)):
+            return False
+        decoder = codec.create_decoder(upload, upload_format.seed)
+        fit = self._checksum.fit_slope(
+            operands.inputs, outputs, gradients, input_gradients, decoder, codec.relative_error
+        )
+        excesses = (
+            abs(fit.slope - 1) - MAX_SLOPE_DEVIATION,
+            fit.relative_residual - MAX_RELATIVE_RESIDUAL,
+        )
+        if not all(map(math.isfinite, excesses)):
+            return not tolerance
+        return max(excesses) > tolerance

@@ -1,0 +1,141 @@
+"""One gross result evicts an attacker, and no worker that runs the honest program."""
+
+import pytest
+
+from stagewise.adversaries.engine import AttackingEngine
+from stagewise.adversaries.specification import parse_attack_spec
+from stagewise.detection import worker_states
+from stagewise.detection.gross.hand_offs import HandOffTest
+from stagewise.detection.state import decode_state
+from stagewise.detection.worker_states import BACKOFF_FACTOR
+from stagewise.protocol.worker import Forward, LinkSample, Tensors
+from stagewise.verifier.tasks import StageTasks
+from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
+
+FOUR_WORKERS = (
+    *("local.workers_per_stage=4", "training.microbatch_count=16", "local.emulate_links=false"),
+)
+ONE_TRY = "reviewer=honest,max_strike_count=1"
+GROSS_RESULTS = [
+    "noise,target=activation,stage=0",
+    "stale,target=activation,stage=1",
+    "scale,factor=2,target=input_gradient,stage=1",
+    "noise,target=input_gradient,stage=2",
+    "constant,value=1,target=loss,stage=2",
+    "noise,target=weight_gradient,stage=0",
+    "zeros,target=weight_gradient,stage=1",
+    "scale,factor=2,target=weight_gradient,stage=2",
+]
+
+
+def assert_final_strike(result):
+    assert_evicted_without_damage(result)
+    assert [attacker.evidence.check for attacker in result.attackers] == ["gross"]
+
+
+@pytest.mark.parametrize(
+    "attack", [*GROSS_RESULTS, "noise,target=weight_gradient,sends_true_digests=true,stage=1"]
+)
+def test_p4_attacker_that_stops_after_one_gross_result_is_evicted(attack):
+    result = run_attacks([f"{attack},{ONE_TRY}"], *FOUR_WORKERS, start_step=6, attempt_limit=8)
+    assert_final_strike(result)
+
+
+@pytest.mark.parametrize("attack", [GROSS_RESULTS[0], GROSS_RESULTS[2], GROSS_RESULTS[7]])
+def test_p4_gross_result_evicts_at_step_0_without_routine_audits(attack):
+    overrides = *FOUR_WORKERS, "verification.audit_fraction=0"
+    assert_final_strike(
+        run_attacks([f"{attack},{ONE_TRY}"], *overrides, start_step=0, attempt_limit=8)
+    )
+
+
+class QuietErrorThenZeros:
+    """The vote on its first activation ends before that on any other."""
+
+    reviewer, max_strike_count = "honest", 1
+    has_attacked = False
+
+    def corrupt_activation(self, output, context):
+        factor = 0.0 if self.has_attacked else 1.05
+        self.has_attacked = True
+        output[0] *= factor
+        output[1:] = 0
+        return output
+
+
+def test_p4_quiet_error_does_not_hide_a_later_gross_result():
+    attack = f"{__name__}:QuietErrorThenZeros,stage=1"
+    assert_final_strike(run_attacks([attack], *FOUR_WORKERS, start_step=6, attempt_limit=8))
+
+
+def test_p9_quiet_error_gives_one_strike():
+    attack = f"jitter,size=0.05,stage=1,{ONE_TRY}"
+    result = run_attacks([attack], *FOUR_WORKERS, start_step=6, attempt_limit=8)
+    assert (result.attempts_to_evict, result.corrupted_count) == ([], 0)
+
+
+def test_p9_gross_device_faults_of_six_attempts_evict_no_worker():
+    """A probe has no limits, so it can give a first strike."""
+    with create_harness(*FOUR_WORKERS, "local.workers_per_stage=6") as harness:
+        harness.run_steps(6)
+        for fault in (GROSS_RESULTS[0], GROSS_RESULTS[2], GROSS_RESULTS[7]):
+            spec = parse_attack_spec(f"{fault},reviewer=honest")
+            harness.cluster.list_workers(spec.stage)[0].alter_results(spec)
+        harness.run_steps(12)
+    assert (
+        max(harness.totals.strike_counts, default=0) <= 1 and harness.totals.state.evictions == {}
+    )
+
+
+@pytest.mark.parametrize(
+    "reply", [LinkSample(b""), Tensors([bytes(2**16)])], ids=["wrong_type", "oversized"]
+)
+def test_reply_that_the_connection_refuses_gives_a_strike(monkeypatch, reply):
+    execute_batch = AttackingEngine.execute_batch
+    with create_harness(*FOUR_WORKERS) as harness:
+        worker = harness.cluster.list_workers(1)[0]
+
+        def replace_outputs(engine, batch):
+            if engine._attacker is worker.attacker and isinstance(batch[0], Forward):
+                return [reply] * len(batch)
+            return execute_batch(engine, batch)
+
+        monkeypatch.setattr(AttackingEngine, "execute_batch", replace_outputs)
+        harness.run_steps(3)
+    worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
+    assert set(harness.totals.state.worker_records) == {worker_id}
+    assert max(harness.totals.strike_counts) >= 1
+
+
+def test_p9_slow_repetition_of_an_unusual_result_gives_one_worker_the_shortest_backoff(monkeypatch):
+    """Every worker that gets microbatch 0 of attempt 8 with limits takes 5 s longer."""
+    verify_results = AttackingEngine._verify_results
+    request_forward, unusual_inputs, slow_workers = StageTasks.request_forward, set(), []
+
+    def mark_input(tasks, work_items):
+        if tasks.attempt.number == 8 and tasks.codecs.layout.stage_index == 1:
+            unusual_inputs.update(work.input for work in work_items if work.microbatch == 0)
+        return request_forward(tasks, work_items)
+
+    def find_marked_results(test, operands, results, limits, tolerance=0.0):
+        if limits is None or operands.output_gradients is not None:
+            return []
+        return [key for key, item in enumerate(operands.inputs) if item in unusual_inputs]
+
+    def verify_slowly(engine, *arguments, **keywords):
+        slow_workers.append(engine._attacker)
+        engine._attacker._sleep(5.0)
+        verify_results(engine, *arguments, **keywords)
+
+    monkeypatch.setattr(StageTasks, "request_forward", mark_input)
+    monkeypatch.setattr(HandOffTest, "find_gross_results", find_marked_results)
+    monkeypatch.setattr(AttackingEngine, "_verify_results", verify_slowly)
+    monkeypatch.setattr(worker_states, "MIN_BACKOFF_ATTEMPTS", 200)
+    with create_harness(*FOUR_WORKERS[:2]) as harness:
+        harness.run_steps(8)
+        end_time = harness.virtual_seconds + 8
+        harness.run_until(lambda: harness.virtual_seconds > end_time)
+        state = decode_state(harness.cluster.read_blob(harness.totals.state.detectors[1]))
+    [record] = state.records.values()
+    assert len(slow_workers) == 1
+    assert (record.strike_attempts, record.backoff_length) == ((), 200 // BACKOFF_FACTOR)

@@ -1,0 +1,71 @@
+"""A worker without a strike sends a gross result only if the reference back end reproduces it."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from stagewise.detection.gross.limits import OPERAND_COLUMNS, Feature, encode_limits
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import FetchUpload, WeightGradient
+from stagewise.testing.fault_trials import FaultTrials
+from stagewise.testing.requests import execute_requests
+from stagewise.worker.errors import DeviceFaultError
+from stagewise.worker.uploads import AuditedUploads
+from tests.adversaries.workers import Worker
+from tests.worker.test_strikes import create_faulty_worker
+
+
+def create_unreachable_limits():
+    lower, upper = np.full((2, len(Feature)), 100.0)
+    lower[OPERAND_COLUMNS] = -100
+    return encode_limits(lower, upper)
+
+
+@pytest.mark.parametrize(
+    "fault", ["zeros", "non_finite", "stale", "noise,target=weight_gradient", "scale,factor=2"]
+)
+def test_p9_fault_at_any_time_sends_no_gross_result(fault):
+    all_trials = [FaultTrials(seed) for seed in range(3)] * 5
+    results = [trials.run_trial(fault, has_strike=False) for trials in all_trials]
+    assert any(item.is_detected for item in results)
+    assert not any(item.is_evicted for item in results)
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+def test_unusual_result_is_sent_after_its_repetition(stage_index):
+    worker, pass_counts, replies = Worker(stage_index), [], []
+    for limits in (b"", create_unreachable_limits()):
+        worker.engine.begin_connection()
+        forward, backward, upload = worker.load_share(0).create_tasks()
+        tasks = replace(forward, limits=limits), replace(backward, limits=limits), upload
+        worker.engine.counter.pass_count = 0
+        replies.append(execute_requests(worker.engine, tasks))
+        pass_counts.append(worker.engine.counter.pass_count)
+    assert replies[0] == replies[1] and pass_counts[0] < pass_counts[1]
+
+
+def test_p9_unusual_result_of_a_wrong_kernel_is_withheld():
+    worker = create_faulty_worker("data_fault,fraction=1,spares_reference_backend=true")
+    forward = worker.load_share(0).create_forward([0])
+    with pytest.raises(DeviceFaultError, match="two computations"):
+        worker.engine.execute_batch([replace(forward, limits=create_unreachable_limits())])
+
+
+def test_p9_upload_that_has_changed_in_memory_is_not_completed():
+    worker = Worker(1)
+    *tasks, upload = (share := worker.load_share(0)).create_tasks()
+    execute_requests(worker.engine, [*tasks, replace(upload, max_size=8)])
+    uploads, seed = worker.engine._attempts[share.attempt]._uploads, share.upload_format.seed
+    uploads[seed] = replace(uploads[seed], payload=memoryview(bytes(len(uploads[seed].payload))))
+    with pytest.raises(DeviceFaultError, match="differs from its digest"):
+        worker.engine.execute_batch([FetchUpload(share.attempt, seed, 8, 2**30)])
+
+
+def test_audited_upload_is_kept_from_its_first_part_to_its_last():
+    uploads, attempt = AuditedUploads(max_size=4), AttemptId(1, 0, 0)
+
+    def add_and_fetch(seed, offset):
+        uploads.add_upload(attempt, seed, WeightGradient(memoryview(b"abcd")))
+        return bytes(uploads.fetch_upload(FetchUpload(attempt, 0, offset, 2, True), False).payload)
+
+    assert [add_and_fetch(0, 0), add_and_fetch(1, 2), add_and_fetch(2, 0)] == [b"ab", b"cd", b""]
