@@ -14,7 +14,7 @@ Found by a model tester who followed the manual of release 0.6.0 as a new user.
 
 The ledger records whether the data was masked, because `evaluate --data` must follow the run's sources and not those of the corpus.
 
-**Cost.** With `"auto"`, a larger `step_count` raises the rate of a run that has begun to decay. `configure` prints that change. A next phase inherits the earlier run's numbers.
+**Cost.** With `"auto"`, a larger `step_count` raises the rate of a run that has begun to decay. `configure` prints that change. A next phase inherits the earlier run's numbers, unless they are the old defaults.
 The tests' clusters set 20 and 1,000, so their workload is the same as before.
 
 **Tests.** `fits_its_step_count` and `keeps_its_schedule` in `tests/training/test_schedule.py`, and `exactly_if_a_source_has_conversations` in `tests/data/test_chat.py`. `tests/deployment/test_chat_run.py` no longer sets the mask.

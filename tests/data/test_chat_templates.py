@@ -81,6 +81,19 @@ def prepare_text(directory, template, *records, end_token=None, suffix=".jsonl")
     )
 
 
+@pytest.mark.parametrize("result", ["", "sunny"])
+def test_tool_call_ends_at_its_own_end_token(tmp_path, result):
+    template = (
+        "{% for m in messages %}<s>{{ m.role }}\n{% if m.tool_calls %}"
+        "{{ m.tool_calls[0].function | tojson }}<call>{% else %}{{ m.content }}</s>{% endif %}"
+        "{% endfor %}{% if add_generation_prompt %}<s>assistant\n{% endif %}"
+    )
+    messages = [create_message("user", "Go"), create_call({}), create_message("tool", result)]
+    messages.append(create_message("assistant", "Done"))
+    _, counted = prepare_text(tmp_path, template, messages, end_token="<call>")
+    assert counted == '{"name": "forecast", "arguments": {}}<call>Done</s>'
+
+
 @pytest.mark.parametrize("condition", ["m is sameas last", "m == last", "loop.index == 2"])
 def test_mask_is_that_of_transformers_if_the_system_message_moves(tmp_path, condition):
     messages = [create_message("system", "Be brief"), *create_turns("a", "b", "c", "d", "a", "f")]

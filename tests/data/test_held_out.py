@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from stagewise.data import content_hash, fingerprint, near_duplicates, segments
+from stagewise.data import content_hash, fingerprint, near_duplicates, segments, source_splitter
 from stagewise.data.documents import ReadOptions
 from stagewise.data.errors import NoHeldOutDataError
 from stagewise.data.history import list_trained_mixtures
@@ -200,6 +200,16 @@ def test_near_duplicates_in_a_removed_source_are_remembered(
     run.train_revision(create_config(*paths))
     held_out = read_held_out_part(run.train_revision(create_config(paths[0])))
     assert list_ngrams(held_out).isdisjoint(list_ngrams(removed))
+
+
+def test_deduplicated_source_holds_out_no_segment_that_was_never_checked(tmp_path, monkeypatch):
+    for name in ("MIXTURE_TOKEN_COUNT", "MIXTURE_SAMPLE_COUNT"):
+        monkeypatch.setattr(source_splitter, name, 100)
+    originals = np.random.default_rng(0).integers(1, 1000, (2000, 36))
+    copies = np.concatenate([originals[:, :-1], originals[:, -1:] + 1], axis=1)
+    (run := Run()).train_revision(create_config(write_corpus(tmp_path, [*originals, *copies])))
+    sampler = run.train_revision(create_config(write_corpus(tmp_path, originals)))
+    assert not sampler.has_held_out_samples
 
 
 def test_start_after_an_upgrade_records_the_near_duplicates(tmp_path):

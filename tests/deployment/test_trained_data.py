@@ -82,6 +82,15 @@ def test_export_refuses_a_retrained_tokenizer(root):
     assert "another vocabulary" in output
 
 
+def test_next_phase_does_not_inherit_a_default_that_no_longer_fits(root):
+    text = (path := root / "run/run.toml").read_text()
+    path.write_text(text.replace('mask_documents = "auto"', "mask_documents = false"))
+    assert RunDirectory(root / "run").read_config().data.mask_documents is False
+    invoke_command("init", root / "next", "--from-run", root / "run")
+    config = RunDirectory(root / "next").read_config()
+    assert (config.data.mask_documents, config.optimizer.decay_steps) == ("auto", "auto")
+
+
 def test_evaluate_refuses_other_data(root):
     invoke_command("evaluate", root / "run")
     prepare_tokens(root, TEXT[::-1])

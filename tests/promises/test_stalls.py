@@ -165,7 +165,7 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
         needs_operator = False
         if len(honest_workers) == 1:
             repair_stage_with_one_honest_worker(cluster, stage_index, *honest_workers)
-        elif attack != "withhold":
+        elif attack in ("zeros", "scale,factor=2", "tests.promises.adversaries:Decline"):
             refusal_count = status.refused_attempt_count
             needs_operator = repair_stage_with_honest_minority(cluster, refusal_count)
         cluster.wait_for_steps(10)

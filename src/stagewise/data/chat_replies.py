@@ -35,6 +35,8 @@ class TurnFormat(NamedTuple):
     """The part of the generation prompt that precedes every reply. It may be empty."""
     end_tokens: tuple[str, ...]
     """The token that ends the last reply, and then that of earlier replies if it differs."""
+    call_end_patterns: tuple[str, ...] = ()
+    """Matches the token that ends a tool call instead, if the next turn follows it directly."""
 
 
 class RenderedConversation(NamedTuple):
@@ -44,6 +46,16 @@ class RenderedConversation(NamedTuple):
 
 
 def probe_turn_format(template: ChatTemplate, special_pattern: re.Pattern[str]) -> TurnFormat:
+    header, end_tokens, _ = _probe_text_turns(template, special_pattern)
+    call_tokens = special_pattern.findall(template.call_suffix)
+    turn_start = special_pattern.search(header)
+    if not (call_tokens and turn_start and set(call_tokens).isdisjoint(end_tokens)):
+        return TurnFormat(header, end_tokens)
+    pattern = rf"{re.escape(call_tokens[-1])}(?=\s*{re.escape(turn_start[0])})"
+    return TurnFormat(header, end_tokens, (pattern,))
+
+
+def _probe_text_turns(template: ChatTemplate, special_pattern: re.Pattern[str]) -> TurnFormat:
     messages = [{"role": role, "content": "a"} for role in ("user", "assistant") * 2]
     messages[-1]["reasoning_content"] = "b"
     renderer = _Renderer(template, TurnFormat("", ()), messages, None)
@@ -170,7 +182,9 @@ class _Renderer:
     def find_reply_ranges(self, document: MarkedText) -> list[tuple[int, int]]:
         ranges: list[tuple[int, int]] = []
         markers, end_tokens = document.markers, self._format.end_tokens
-        end_pattern = re.compile("|".join(map(re.escape, end_tokens)))
+        end_pattern = re.compile(
+            "|".join([*map(re.escape, end_tokens), *self._format.call_end_patterns])
+        )
         for index in self._reply_indices:
             if self._messages[index].get("weight") == 0:
                 continue

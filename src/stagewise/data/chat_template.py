@@ -51,6 +51,8 @@ class ChatTemplate:
         text = self._render_probe_call(self._call_format)
         self.omits_call_names = bool(text) and PROBE_NAME not in text
         """Whether a call consists only of its arguments."""
+        self.call_suffix = text.rpartition(PROBE_VALUE)[2]
+        """The text that follows the arguments of a call in the last message."""
 
     def render_text(
         self, messages: Sequence[Message], tools: list[Any] | None, is_prompt: bool = False

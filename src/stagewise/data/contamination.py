@@ -109,7 +109,12 @@ class _MixtureComparison:
         self._by_position = _PassageIndex(
             [item for item in mixture if not item.split.is_by_content]
         )
-        self._held_out_keys = frozenset(key for item in mixture for key in item.held_out_keys)
+        self._held_out_keys = frozenset(
+            key
+            for item in mixture
+            for key in item.held_out_keys
+            if item.max_checked_key is None or key <= item.max_checked_key
+        )
         self._released_sample = mixture[0].released_sample
         self._duplicate_keys = frozenset(key for item in mixture for key in item.duplicate_keys)
         self._vocabulary_size = min(item.vocabulary_size for item in mixture)

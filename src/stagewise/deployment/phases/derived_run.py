@@ -1,13 +1,14 @@
 """The initial weights, the settings and the lineage of a run from `init --from-run`."""
 
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from stagewise.config import DataConfig, ModelConfig, RunConfig
+from stagewise.config import DataConfig, ModelConfig, OptimizerConfig, RunConfig
 from stagewise.deployment.configuration.constraints import check_relations
 from stagewise.deployment.configuration.launch_settings import restore_quorum
 from stagewise.deployment.configuration.run_file import convert_settings, load_config
@@ -83,8 +84,22 @@ def export_initial_weights(
         f"optimizer.learning_rate={config.optimizer.learning_rate}",
         f"model.sequence_length={config.model.sequence_length}",
     )
-    config = load_config(overrides=[*overrides, *kept], base=config)
+    config = load_config(
+        overrides=[*overrides, *kept, *_list_automatic_values(config)], base=config
+    )
     return DerivedRun(config, overrides, extend_lineage(source, state, model.step))
+
+
+def _list_automatic_values(config: RunConfig) -> Iterator[str]:
+    """Yield "auto" in place of the defaults of releases up to 0.6.0, which ignored the run."""
+    from stagewise.data.checks import has_conversations
+
+    optimizer, default = config.optimizer, OptimizerConfig()
+    names = "warmup_steps", "decay_steps", "decay_start_step", "restart_steps"
+    if all(getattr(optimizer, name) == getattr(default, name) for name in names):
+        yield from ("optimizer.warmup_steps=auto", "optimizer.decay_steps=auto")
+    if config.data.mask_documents is False and not has_conversations(config):
+        yield "data.mask_documents=auto"
 
 
 def update_initial_weights(

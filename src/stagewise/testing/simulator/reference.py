@@ -29,7 +29,7 @@ _TOLERANCE = 1e-4
 _WEIGHT_TOLERANCE = 1e-2
 _INITIAL_AUTOGRAD_TOLERANCE, _TRAINED_AUTOGRAD_TOLERANCE = 1e-3, 5e-3
 """For each parameter. The latter applies from `_MIN_TRAINED_VERSION` on, and is a lower bound."""
-_MIN_TRAINED_VERSION = 4
+_MIN_TRAINED_VERSION, _MAX_TOLERANCE = 4, 0.1
 _OPERAND_NOISE, _NOISE_SAMPLE_COUNT, _SENSITIVITY_FACTOR = 2**-15, 8, 20
 """The noise is relative to a row's peak, like the rounding. See journal/restored-checks.md."""
 
@@ -86,7 +86,8 @@ def find_gradient_error(
         if names:
             with mock.patch.object(functional, "linear", run_noisy_linear):
                 changes = measure_errors(_compute_autograd_gradients(model, replicas, samples))
-            names = [key for key in names if not errors[key] <= _SENSITIVITY_FACTOR * changes[key]]
+            limits = {key: _SENSITIVITY_FACTOR * changes[key] for key in names}
+            names = [key for key in names if not errors[key] <= min(limits[key], _MAX_TOLERANCE)]
     if not names:
         return None
     return f"the gradient of {names[0]} differs from autograd's by {errors[names[0]]:.2g}"

@@ -1,6 +1,6 @@
-# Six faults in the fixes of the data path
+# Nine faults in the fixes of the data path
 
-Found by a model tester who read those fixes and tried to break them. None was in a release.
+Found by a model tester who read those fixes and tried to break them. The sixth, seventh and ninth were in release 0.6.0 too.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -10,6 +10,11 @@ Found by a model tester who read those fixes and tried to break them. None was i
 | A masked run of 0.6.0 that changed to `"auto"` lost the mask there: 3.52 for 2.72 | Its ledger does not record the mask. | The run's token files count too, and the next start completes the record. | The same |
 | The held-out loss of a classification task was 0.06 for 0.41 | A conversation was judged by its replies alone. Frequent labels counted as a template and stayed, and every rare one was a "duplicate". | Both the prompts and the replies must recur. | `only_with_its_prompt_and_its_reply` |
 | An upgraded run that then removed its duplicates held out their originals | Its ledger had no list of them, and nothing completed it. | The first start records the list. | `after_an_upgrade` |
+| A large corpus that was then deduplicated held out segments that had never been checked | The recorded held-out keys reached beyond the checked ones. | Only checked keys count as clean. | `never_checked` |
+| A next phase of a run of 0.6.0 did not mask its conversations, and kept the schedule of 1,000 steps | It inherited the old defaults as values. | Those defaults become `"auto"`. | `does_not_inherit_a_default` |
+| With gpt-oss's template, the turn of an empty tool result counted | A call ends with a token of its own, and an empty message has no marker that would show the overrun. | That token ends a reply if the next turn follows it. | `its_own_end_token` |
+
+My first fix of the last one accepted any token that ends the probe's call. On TRL's templates it then cut DeepSeek's parallel calls before their end token, so the next turn must follow.
 
 The fifth was a wrong guess of the design: I had thought about conversations that share a long prompt, and not about those that share a reply. The tests are in `tests/deployment/test_chat_run.py`,
 `tests/data/test_chat_samples.py` and `tests/data/test_held_out.py`. The first start of a run of 0.6.0 now writes its data record again, about 100 KB.
