@@ -33,6 +33,8 @@ Runs that committed a forgery, with 3 of 3 hostile in the shape of `small_stages
 | Also 3 | 0 to 3, stopped early | 9 of 56 | 11 |
 | All | 0 to 4 | 0 of 80 | 0 |
 
+`small_stages.py --set verification.audit_fraction=0 --populations 3/3` now commits a forgery in none of its 80 runs, against 7 in 0.6.0.
+
 I guessed that 3 would close the rest. But most of it came from retries: on unchanged weights and mostly the same samples, a stale gradient is eventually only an outlier.
 
 ## Options not kept

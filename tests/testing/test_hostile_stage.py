@@ -179,7 +179,6 @@ def test_p6_hostile_last_stage_commits_no_repeated_input_gradient():
     overrides = (
         *("model.stage_count=4", "model.layer_count=4"),
         *("training.microbatch_count=16", "local.workers_per_stage=3"),
-        "verification.auditor_count=1",
     )
     with create_harness(*overrides) as harness:
         harness.run_steps(40)
