@@ -1,18 +1,31 @@
-# A command reports an unconfirmed entry that a later command omits (open)
+# A command reported an unconfirmed entry that a later command omitted (partly open)
 
 An untried lead of release 0.6.0, which a model tester reproduced on separate processes.
 
 **Symptom.** The leader's disk hung during `evict`, and the leader was killed. Both verifiers had the entry, so `status my-run` showed the eviction as current. Then one verifier returned with an old disk while the other was down,
-and `status` on the coordinator's bundle was current without the eviction. `evict` itself never succeeded. The next election needs both verifiers, and adopts the entry. `my-run` has a receipt of it, so only another directory can get the shorter answer.
+and `status` on the coordinator's bundle was current without the eviction. `evict` itself never succeeded.
 
-**Cause.** A command counts an entry that every later leader must adopt (`_is_final`), and no log records that it did. Another command takes the coordinator's log as proof of all that was reported (`_is_unreported`, `_include_holder`).
+**Cause.** A command counts an entry that every later leader must adopt (`_is_final`), and no log records that it did. Another command took the coordinator's log as proof of all that was reported (`_is_unreported`).
+Three verifiers had the second flaw too, if the first command counted the coordinator's copy of the entry.
+
+**Fix.** Both parts are needed.
+
+- With an even number of verifiers, or several on one machine, the leader syncs an entry before it sends it. In other layouts, any majority has an intact copy of a reported entry.
+- A coordinator's log that has the unconfirmed entry does not show that it is unreported. The command then needs verifiers that rule that out, or a leader.
+
+An earlier attempt rejected this, because `export` would refuse after an ordinary crash in mid-append. That matters for a local run, whose every stop is such a crash, and whose commands all read the same files. So a local run keeps the old rule.
+In a deployment, only a command on a coordinator's bundle, or on copied directories, reads that log.
 
 | Option | Why it was not built |
 |---|---|
-| The leader syncs an entry before it sends it | It adds a sync to each record. The entry is still unconfirmed in that log, so the second command still omits it. |
-| The second command gives no answer if the coordinator's log has such an entry | It needs the first option too. After an ordinary crash in mid-append, `export` and `backup` would then refuse, although every disk is intact. |
 | The first command counts only confirmed entries | Verifiers forget the last confirmation in a power loss. With the coordinator's machine gone, no command would have an answer. |
+| The first command makes the verifiers sync a confirmation | The old disk forgets it, and the other verifier is down. The second command would need a quorum after each restart, even with an idle coordinator's log. |
+| The second command reports the coordinator's entry | If that disk is then lost, a third command omits it. |
+| A quorum syncs each confirmation before the leader reports it | It would close the case below too, for a further round trip and sync in each record. Untried. |
 
-Untried: the first command could make the verifiers sync a confirmation, and the second could require a quorum of them whenever one has restarted.
+**Cost.** With two verifiers, the median append took 10.7, 15.0 and 9.4 ms, against 8.1, 7.8 and 7.3 ms in alternating runs, on three heavily loaded cores (`benchmarks.operations.ledger --step-count 300 --verifier-count 2`).
+After a crash in mid-append and a verifier's restart, a command on the coordinator's bundle can need a leader or `--allow-outdated`.
 
-**Test.** `never_wrote` in `tests/deployment/test_unwitnessed_tail.py`, expected to fail.
+**Open.** A leader that still waits for etcd or its disk makes a command omit the entry. A command that could not reach that leader may have reported it. The entry is not lost.
+
+**Tests.** `returns_with_old_disks` in `tests/deployment/test_unwitnessed_tail.py`, and `that_the_leader_lacks` in `tests/storage/test_faulty_syncs.py`. `still_awaits` is expected to fail.

@@ -62,9 +62,21 @@ def test_reported_record_is_never_missing(verifier_count):
                 assert read_length(runner, reachable) in (None, len(RECORDS)), reachable
 
 
-def test_entry_that_reached_only_a_minority_is_left_out():
+@pytest.mark.parametrize(
+    ("is_current", "needs_receipts", "is_certain"),
+    [(True, True, True), (False, False, True), (False, True, False)],
+)
+def test_entry_that_reached_only_a_minority_is_left_out(is_current, needs_receipts, is_certain):
+    """In a deployment, a restarted verifier may have had the entry when a command read it."""
+    cluster = ClusterConfig(coordinators=("z:1",), verifiers=("a:1", "b:1", "c:1"))
+    copies = [create_copy(RECORDS, name, 4, 5) for name in ("coordinator-0", "verifier-0")]
+    copies += [
+        dataclasses.replace(create_copy(RECORDS, name, *LAGGING), is_current=is_current)
+        for name in ("verifier-1", "verifier-2")
+    ]
     with asyncio.Runner() as runner:
-        assert read_length(runner, [(4, 5), (4, 5), LAGGING, LAGGING]) == 4
+        ledger = LedgerView(runner, cluster, copies, {}, needs_receipts=needs_receipts)
+        assert (ledger.state.length, ledger.describe_uncertainty() is None) == (4, is_certain)
 
 
 @pytest.mark.parametrize(("old_count", "new_count"), [(1, 3), (2, 3), (3, 4), (2, 5), (3, 5)])

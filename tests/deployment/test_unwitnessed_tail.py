@@ -90,15 +90,33 @@ def test_running_leader_decides_the_entry_on_any_quorum(hosts, confirmed_length)
         assert read_certain_length(cluster, copies, leader) == min(confirmed_length, 5)
 
 
+@pytest.mark.parametrize("hosts", LAYOUTS)
+def test_reported_entry_is_not_omitted_after_one_machine_returns_with_old_disks(hosts):
+    quorum = Quorum(cluster := create_cluster(hosts))
+    log_lengths = [5] if quorum.needs_leader_first() else [4, 5]
+    for holder_names, log_length in itertools.product(list_quorum_sets(quorum), log_lengths):
+        coordinator = create_copy(RECORDS, "coordinator-0", 4, log_length)
+        copies = create_mirror_copies(quorum.names, holder_names)
+        if 5 not in (
+            read_certain_length(cluster, [*copies, *item]) for item in ([], [coordinator])
+        ):
+            continue
+        for domain in quorum.list_failure_domains():
+            restarted = [
+                create_copy(RECORDS, copy.name, 4, 4) if copy.name in domain else copy
+                for copy in copies
+            ]
+            for count in range(1, len(copies) + 1):
+                for reachable in itertools.combinations(restarted, count):
+                    assert read_certain_length(cluster, [coordinator, *reachable]) in (5, None)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no log records what a command read")
-def test_entry_that_the_leader_never_wrote_is_not_reported_and_then_omitted():
+def test_entry_that_a_silent_leader_still_awaits_is_not_reported_and_then_omitted():
     cluster, names = create_cluster("ab"), ["verifier-0", "verifier-1"]
+    leader = CoordinatorStatus(NodeLocation(()), True, True, (), 1, 1, 4, "")
     first_length = read_certain_length(cluster, create_mirror_copies(names, names))
-    coordinator = dataclasses.replace(
-        create_copy(RECORDS, "coordinator-0", 4, 4), colocated_verifiers=()
-    )
-    old_disk = create_copy(RECORDS, "verifier-0", 4, 4)
-    second_length = read_certain_length(cluster, [coordinator, old_disk])
+    second_length = read_certain_length(cluster, create_mirror_copies(names, names), leader)
     assert None in (first_length, second_length) or second_length >= first_length
 
 

@@ -70,6 +70,18 @@ async def test_leader_that_needs_a_hung_disk_steps_down_for_a_standby():
     await cluster.wait_for_appends(3, timeout=60)
 
 
+@pytest.mark.parametrize("verifier_count", [2, 4])
+@use_virtual_time
+async def test_even_number_of_mirrors_gets_no_entry_that_the_leader_lacks(verifier_count):
+    async def append_never(*arguments):
+        await asyncio.Event().wait()
+
+    cluster = await start_cluster(verifier_count, coordinator_count=1)
+    cluster.logs["coordinator-0"].append = append_never
+    await asyncio.sleep(5)
+    assert len({len(log.entries) for log in cluster.logs.values()}) == 1
+
+
 @use_virtual_time
 async def test_entry_whose_sync_failed_is_not_acknowledged_without_a_sync():
     async def fail_sync():

@@ -80,6 +80,15 @@ class Quorum:
         machines = [machine for name, machine in self.machines.items() if name in names]
         return len(machines) >= self.majority and len(set(machines)) > self.spans_machines
 
+    def needs_leader_first(self) -> bool:
+        """Return whether the leader must store an entry before the mirrors get it.
+
+        A command reports an entry that every later leader must adopt. With an odd number of
+        independent verifiers, an intact one among any majority has it. Otherwise a later command
+        may find it only in the leader's log.
+        """
+        return len(self.names) % 2 == 0 or len(self.list_failure_domains()) < len(self.names)
+
     def is_sufficient(self, replies: Mapping[str, DiskReport]) -> bool:
         """Return whether `replies` cover every confirmed record and promise, if no disk is old.
 

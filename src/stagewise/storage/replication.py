@@ -1,8 +1,8 @@
 """The leader's side of the ledger, for one epoch.
 
-An entry goes to the local log, the shared log and all mirrors concurrently. It is confirmed when
-the first two and a quorum of current mirrors have synced it. One task a mirror sends entries,
-confirmations and heartbeats.
+An entry goes to the local log, the shared log and all mirrors, concurrently unless
+`Quorum.needs_leader_first`. It is confirmed when the first two and a quorum of current mirrors have
+synced it. One task a mirror sends entries, confirmations and heartbeats.
 
 A restarted mirror may have lost a promise to a newer leader along with its disk. It therefore
 becomes current only after a quorum has accepted messages of this epoch that were sent after the
@@ -284,6 +284,8 @@ class Replicator:
             if self._last_entry is None:
                 # An `Epoch` that etcd lacks would outrank what is confirmed with etcd as a witness.
                 await shared_append
+        if any(quorum.needs_leader_first() for quorum in self._quorums):
+            await self._chain.extend([entry])
         self._last_entry = entry
         _notify_waiters(self._work_available)
         await self._chain.extend([entry])

@@ -314,11 +314,16 @@ class LedgerView:
         )
 
     def _is_unreported(self, entry: Entry) -> bool:
-        """A coordinator stores a confirmation before it reports it, and none has this one."""
+        """Return whether no leader has confirmed `entry`, and no command has found it final.
+
+        A coordinator stores a confirmation before it reports it, but does not learn what commands
+        have reported. Those of a local run all read the same files.
+        """
         witnesses = [
             copy
             for copy in self._copies
-            if copy.name in self._coordinator_names or entry not in copy.tail
+            if entry not in copy.tail
+            or (copy.name in self._coordinator_names and not self._needs_receipts)
         ]
         return self._include_holder(witnesses)
 
