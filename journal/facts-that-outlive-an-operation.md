@@ -11,7 +11,7 @@ A number names the cell's test, below.
 | Revocations | Likewise (1, 10) | All (1) | All (1) | All, and every unused invitation (1, 5) | All (13) |
 | Members | Those that a ledger accepted (1, 14) | The same (1) | Without the removed one (1, 4) | The ledger's (1, 14) | The ledger's (14) |
 | Data periods | The backup's (1, 15) | Cut at the target (1, 16) | All (1) | All (1) | As the lineage (17) |
-| The end of the run | It stays ended, except in a trial copy (11) | Refused (no test) | Kept (no test) | Refused | Sets it (6) |
+| The end of the run | It stays ended, with the latest successor that either phase shows, except in a trial copy (11, 18) | Refused (no test) | Kept (no test) | Refused | Sets it (6) |
 
 1. `test_operation_changes_only_its_own_facts`, on the ledger's state. A rotation is only a new epoch there.
 2. `test_deployment_continues_from_a_slow_backup_of_a_live_run`
@@ -30,6 +30,7 @@ A number names the cell's test, below.
 15. `test_backup_and_restore_keep_the_data_of_earlier_runs`
 16. `test_rollback_restores_the_held_out_part_that_a_revision_trained_on`
 17. `test_derived_run_knows_the_data_of_all_earlier_runs`
+18. `tests/deployment/test_successor_sources.py`
 
 ## Who carries them
 
@@ -46,7 +47,7 @@ It now completes the directory, and sets aside ledgers that no epoch has followe
 ## What a restore cannot carry
 
 - **An eviction or a revocation that no surviving disk has.** The operator's directory used to get the detector's evictions only with the next `evict` or `revoke`.
-  Now each `status` that shows a new one stores it, at the cost of one download of the state (`test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes`).
+  Now each `status` that shows a new one stores it, from the leader or the verifiers, at the cost of one download of the state (`test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes`).
   Of a later one, only the evicted worker knows. The run therefore starts paused, and
   `test_eviction_without_a_surviving_record_outlives_a_restore` is expected to fail.
 - **The files of a step that was pinned and reached after the backup.** The pin applies to the step when it is trained again, if a later ledger or backup survives.

@@ -19,7 +19,7 @@ because ledgers of release 0.6.0 can have two successors, and must still open.
 
 `--abandon-phase RUN_ID` gives that name. No node can prove that a phase has never started, since silence proves nothing, so the operator must say it.
 The ended run's directory records where its successor is. If that directory shows a start, the option is refused. Otherwise the command removes the workers from it, so that `start` refuses it.
-A copy of an abandoned directory that was made earlier can still be started, which the guide says.
+For copies of an abandoned directory, see [copy-of-an-abandoned-phase-started.md](copy-of-an-abandoned-phase-started.md).
 
 ## Test
 

@@ -4,10 +4,12 @@ import shutil
 
 import pytest
 
-from stagewise.deployment.members import MEMBERS_FILE_NAME
+from stagewise.deployment.backups.restore import _select_members
+from stagewise.deployment.members import MEMBERS_FILE_NAME, store_members
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.storage.files import read_state
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import get_verifier_addresses, select_members
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines, is_running, wait_until
@@ -54,6 +56,36 @@ def test_restore_has_the_verifier_that_replaced_another(tmp_path):
     assert restore_members(backup, old_bundle, tmp_path / "outdated", *options) == expected
     removed = shutil.copytree(operator / "bundles/verifier-1", tmp_path / "removed")
     assert "was removed" in invoke_command("restore", backup, removed, expected_status=1)
+
+
+def test_restore_applies_an_accepted_removal_whatever_the_hosts(tmp_path):
+    """The added verifier is another machine behind the router of the first one."""
+    operator = RunDirectory(tmp_path / "operator")
+    invoke_command(
+        "init", operator.path, "--preset=tiny", "--coordinator=c:1", "--verifier=a:1,b:1"
+    )
+    operator.mark_started()
+    invoke_command("init", operator.path, "--add-verifier=a:2")
+    store_members(operator, accepted := ("a:1", "removed", "a:2"))
+    invoke_command("init", operator.path, "--add-verifier=d:1")
+    bundle = operator.get_bundle("verifier-0")
+    assert _select_members(("a:1", "b:1"), LedgerState(), bundle, NAMES[:1]) == accepted
+
+
+@pytest.mark.parametrize("has_leader", [True, False])
+def test_rotation_includes_a_verifier_that_another_copy_has_added(tmp_path, has_leader):
+    with Machines(tmp_path, 2) as machines:
+        machines.start_run()
+        copy = RunDirectory(shutil.copytree(machines.operator, tmp_path / "copy"))
+        add_verifier(machines, "verifier-2")
+        invoke_command("init", machines.operator, "--remove-verifier=verifier-1")
+        invoke_command("configure", machines.operator)
+        if not has_leader:
+            machines.kill_nodes("coordinator-0")
+        invoke_command("rotate-credentials", copy.path)
+        machines.kill_nodes(*machines.names, "verifier-2")
+    invoke_command("rotate-credentials", copy.path)
+    assert [copy.get_bundle(name).load_any_credentials().generation for name in NAMES] == [2, 0, 2]
 
 
 def test_resume_waits_for_a_member_that_an_outdated_bundle_lacks(tmp_path):

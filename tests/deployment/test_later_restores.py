@@ -6,6 +6,7 @@ import pytest
 
 from stagewise.deployment.access.provisioning import provision_run
 from stagewise.deployment.configuration.launch_settings import lower_quorum, read_launch_settings
+from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.ledger.reported_position import HISTORY_FILE_NAME
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Enrolment, Genesis, Restore, WorkerIdentity
@@ -100,3 +101,17 @@ def test_copy_of_a_discarded_history_is_ignored_while_its_verifier_is_down(tmp_p
         invoke_command("backup", operator, "-o", tmp_path / "second/backup")
     state = read_state(tmp_path / "second/backup")
     assert state.is_restored and state.revoked_invitation_ids
+
+
+def test_copy_of_a_second_restore_is_read_before_its_first_election(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        invoke_command("backup", machines.operator, "-o", tmp_path / "first/backup")
+        resume_from_backup(machines, "first")
+        machines.kill_nodes()
+    machines.copy_bundles()
+    invoke_command("restore", tmp_path / "first/backup", tmp_path / "verifier-0")
+    shutil.copytree(tmp_path / "verifier-0/nodes", machines.operator / "nodes")
+    with open_ledger(RunDirectory(machines.operator)) as ledger:
+        assert ledger.state.is_restored and ledger.state.history_id > ledger.state.epoch

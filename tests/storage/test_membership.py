@@ -23,6 +23,7 @@ from tests.storage.virtual_cluster import VirtualCluster
         ("a:1 a:2 b:1", "", "a:1 a:2 removed", "a:1 a:2 b:1"),
         ("a:1 alias:2 b:1", "x x y", "a:1 alias:2 removed", "a:1 alias:2 b:1"),
         ("a:1 b:1", "x y", "a:1 removed a:2", "a:1 b:1 a:2"),
+        ("a:1 a:2 b:1", "x y z", "a:1 a:2 removed", "a:1 a:2 removed"),
         ("a:1 a:2", "", "a:1 removed", "a:1 a:2"),
     ],
 )

@@ -4,25 +4,25 @@
 leader may have refused. Once the two differ, `MEMBERS_FILE_NAME` has the accepted ones.
 """
 
-import contextlib
 from typing import Literal
 
 import msgspec
 
 from stagewise.config import REMOVED_ADDRESS, ClusterConfig
-from stagewise.deployment.control import (
-    STATUS_TIMEOUT_SECONDS,
-    NoLeaderError,
-    request_change,
-    request_leader_state,
-)
+from stagewise.deployment.control import request_change
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.status import AddVerifiers, VerifiersAdded
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.quorum import Quorum
-from stagewise.transport.peers import get_node_addresses, list_removed_verifiers, select_members
+from stagewise.transport.peers import (
+    get_node_addresses,
+    list_removed_verifiers,
+    merge_members,
+    select_members,
+)
 
 MEMBERS_FILE_NAME = "members.json"
 
@@ -30,17 +30,27 @@ MEMBERS_FILE_NAME = "members.json"
 class _MembersFile(msgspec.Struct, frozen=True):
     verifiers: tuple[str, ...]
     format_version: Literal[1] = 1
+    is_confirmed: bool = False
+    """Whether a ledger gave `verifiers`. A run file of release 0.6.0 can have a refused removal."""
 
 
 def read_members(run_directory: RunDirectory) -> tuple[str, ...]:
     """Return the stored `Epoch.verifiers`, or else those of the last provisioned run file."""
+    return _read_members_file(run_directory).verifiers
+
+
+def has_confirmed_members(run_directory: RunDirectory) -> bool:
+    return _read_members_file(run_directory).is_confirmed
+
+
+def _read_members_file(run_directory: RunDirectory) -> _MembersFile:
     path = run_directory.path / MEMBERS_FILE_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=_MembersFile).verifiers
+        return msgspec.json.decode(path.read_bytes(), type=_MembersFile)
     except FileNotFoundError:
         bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
         source = bundle if bundle.run_file.exists() else run_directory
-        return source.read_config().cluster.verifiers
+        return _MembersFile(source.read_config().cluster.verifiers)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise DeploymentError(
             f"{path} is damaged: {error}. Copy it from a bundle, or delete it to use the verifiers "
@@ -50,8 +60,11 @@ def read_members(run_directory: RunDirectory) -> tuple[str, ...]:
 
 def store_members(run_directory: RunDirectory, members: tuple[str, ...]) -> None:
     """Write `members` to the directory of `init`, and to each of its bundles."""
-    if run_directory.bundles_directory.exists() and members != read_members(run_directory):
-        _write_members(run_directory, members, run_directory.read_config().cluster)
+    if not run_directory.bundles_directory.exists():
+        return
+    stored, content = _read_members_file(run_directory), _MembersFile(members, is_confirmed=True)
+    if members != stored.verifiers or (list_removed_verifiers(members) and stored != content):
+        _write_members(run_directory, content, run_directory.read_config().cluster)
 
 
 def preserve_members(run_directory: RunDirectory, requested: ClusterConfig) -> None:
@@ -60,18 +73,31 @@ def preserve_members(run_directory: RunDirectory, requested: ClusterConfig) -> N
         return  # The first epoch takes the verifiers of the run file.
     if not run_directory.run_file.exists():
         return
-    members = read_members(run_directory)[: len(requested.verifiers)]  # Only pending ones can go.
+    stored = _read_members_file(run_directory)
+    members = stored.verifiers[: len(requested.verifiers)]  # Only pending ones can go.
     if members != requested.verifiers or (run_directory.path / MEMBERS_FILE_NAME).exists():
-        _write_members(run_directory, members, requested)
+        _write_members(run_directory, msgspec.structs.replace(stored, verifiers=members), requested)
 
 
-def request_members(run_directory: RunDirectory) -> tuple[str, ...]:
-    """Like `read_members`, but a leader decides the removals of the run file, if one answers."""
-    if list_removed_verifiers(run_directory.read_config().cluster.verifiers):
-        with contextlib.suppress(NoLeaderError):
-            state = request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS)
-            return (*state.verifiers, *read_members(run_directory)[len(state.verifiers) :])
-    return read_members(run_directory)
+def update_members(
+    run_directory: RunDirectory, leader_state: LedgerState | None
+) -> tuple[str, ...]:
+    """Like `read_members`, but with the changes in the ledger, which another copy may have made."""
+    members = read_members(run_directory)
+    if leader_state:
+        members = (*leader_state.verifiers, *members[len(leader_state.verifiers) :])
+        accepted = leader_state.verifiers
+    elif run_directory.bundles_directory.exists():
+        with open_ledger(run_directory) as ledger:  # It may be outdated, so it reverts nothing.
+            accepted = ledger.state.verifiers
+        members = merge_members(members, accepted)
+    else:
+        return members
+    if len(accepted) == len(members) and list_removed_verifiers(accepted) == list_removed_verifiers(
+        members
+    ):
+        store_members(run_directory, members)  # No node answers a repetition of a rotation.
+    return members
 
 
 def revert_pending_removals(run_directory: RunDirectory, cluster: ClusterConfig) -> ClusterConfig:
@@ -102,10 +128,10 @@ def repeat_additions(run_directory: RunDirectory, state: LedgerState) -> tuple[s
 
 
 def _write_members(
-    run_directory: RunDirectory, members: tuple[str, ...], cluster: ClusterConfig
+    run_directory: RunDirectory, content: _MembersFile, cluster: ClusterConfig
 ) -> None:
     """The operator's copy comes last, so that a repetition completes an interrupted call."""
     names = {path.parent.name for path in run_directory.bundles_directory.glob("*/run.toml")}
     bundles = map(run_directory.get_bundle, sorted(names.union(get_node_addresses(cluster))))
     for directory in (*bundles, run_directory):
-        write_json(directory.path / MEMBERS_FILE_NAME, _MembersFile(members))
+        write_json(directory.path / MEMBERS_FILE_NAME, content)

@@ -177,6 +177,8 @@ class Succession(Record, frozen=True):
     run_id: str
     verifiers: tuple[str, ...]
     """The addresses of the next phase. A later record can correct them."""
+    replacement_count: int = 0
+    """The number of abandoned phases before this one. It orders the sources after a restore."""
 
 
 class Epoch(Record, frozen=True):

@@ -43,14 +43,19 @@ def apply_member_changes(
     extended = (*confirmed, *unconfirmed[len(confirmed) :])
     reduced = merge_members(extended, unconfirmed)
     previous = get_verifier_addresses(replace(cluster, verifiers=latest.verifiers))
-    reported = dict(zip(previous, latest.topology.locations, strict=False))
+    current = get_verifier_addresses(select_members(cluster, extended))
+    reported = {
+        name: location
+        for name, location in zip(previous, latest.topology.locations, strict=False)
+        if previous[name] == current.get(name)
+    }
+    inferred = {infer_location(current[name]) for name in current.keys() - reported.keys()}
 
     def locate_verifier(name: str, address: str) -> NodeLocation:
-        """The host identifies the machine of an added verifier, which has reported no IDs."""
-        machine_ids = infer_location(address).machine_ids
-        if name in reported and previous[name] == address:
-            machine_ids += reported[name].machine_ids
-        return NodeLocation(machine_ids)
+        """A host identifies a machine only if a verifier at that host has reported no IDs."""
+        host = infer_location(address)
+        machine_ids = reported[name].machine_ids if name in reported else ()
+        return NodeLocation(machine_ids + host.machine_ids if host in inferred else machine_ids)
 
     def create_quorum(members: tuple[str, ...]) -> Quorum:
         addresses = get_verifier_addresses(selected := select_members(cluster, members))

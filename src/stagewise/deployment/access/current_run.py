@@ -11,13 +11,19 @@ from stagewise.deployment.control import (
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.phases.successor import refuse_ended_run
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import get_node_addresses
 from stagewise.transport.system import create_host
 from stagewise.transport.tls import NewerCredentialsError
 
 
-def check_current_run(run_directory: RunDirectory, may_have_leader: bool = True) -> None:
-    """Raise an error if the run is known to have ended, or to have newer credentials."""
+def check_current_run(
+    run_directory: RunDirectory, may_have_leader: bool = True
+) -> LedgerState | None:
+    """Raise an error if the run is known to have ended, or to have newer credentials.
+
+    Return the state of the leader, if one answers.
+    """
     state = None
     with contextlib.suppress(NoLeaderError):
         if may_have_leader:
@@ -25,6 +31,7 @@ def check_current_run(run_directory: RunDirectory, may_have_leader: bool = True)
     refuse_ended_run(run_directory, state)
     if not run_directory.is_stopped_local_run():
         asyncio.run(_check_generation(run_directory))
+    return state
 
 
 async def _check_generation(run_directory: RunDirectory) -> None:

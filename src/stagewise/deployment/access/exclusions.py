@@ -15,17 +15,20 @@ from msgspec.structs import replace
 
 from stagewise.deployment.control import (
     STATUS_TIMEOUT_SECONDS,
+    NoLeaderError,
     RefusalError,
     call_leader,
     get_run_status,
     request_leader_state,
 )
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import OPERATOR_CHECK, EvictionDecision, Evidence, Revocation
 from stagewise.protocol.status import EvictWorker, RevokeInvitations, RunStatus
+from stagewise.storage.errors import StorageError
 from stagewise.storage.ledger_state import LedgerState
 
 MAX_RECORD_ID_COUNT = 10_000
@@ -160,13 +163,21 @@ def get_status_and_store_bans(run_directory: RunDirectory) -> RunStatus:
     """Keep each reported eviction off the nodes' disks. After an error, the next call does."""
     status = get_run_status(run_directory)
     worker_ids = {worker.worker_id for worker in status.workers if worker.state == "evicted"}
-    has_leader = status.is_current and status.leader_unix_time is not None
-    if has_leader and worker_ids and run_directory.bundles_directory.exists():
-        with contextlib.suppress(DeploymentError, OSError):  # The directory may be read-only.
+    if worker_ids and run_directory.bundles_directory.exists():
+        # The directory may be read-only.
+        with contextlib.suppress(DeploymentError, OSError, StorageError):
             if worker_ids - _read_stored_exclusions(run_directory)[0].worker_ids:
-                state = request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS)
-                store_exclusions(run_directory, state)
+                store_exclusions(run_directory, _read_reported_state(run_directory, status))
     return status
+
+
+def _read_reported_state(run_directory: RunDirectory, status: RunStatus) -> LedgerState:
+    """Read the source of `status`. Its confirmed bans are permanent, even if it is outdated."""
+    if status.leader_unix_time is not None:
+        with contextlib.suppress(NoLeaderError):
+            return request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS)
+    with open_ledger(run_directory) as ledger:
+        return ledger.state
 
 
 @contextlib.contextmanager

@@ -9,7 +9,7 @@ from stagewise.deployment.access.provisioning import (
     write_node_credentials,
 )
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.members import request_members
+from stagewise.deployment.members import update_members
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.transport.authority import save_credentials
 from stagewise.transport.peers import extend_cluster, get_node_addresses, select_members
@@ -30,8 +30,8 @@ def rotate_credentials(run_directory: RunDirectory) -> None:
     provisioned = run_directory.get_bundle(FIRST_COORDINATOR_NAME) if has_bundles else run_directory
     config = provisioned.read_config()
     # Workers that know a later generation would refuse a second successor of this one.
-    check_current_run(run_directory)
-    members = select_members(config.cluster, request_members(run_directory))
+    state = check_current_run(run_directory)
+    members = select_members(config.cluster, update_members(run_directory, state))
     cluster = extend_cluster(members, config.cluster.verifiers)
     authority = authority.rotate_secret()
     save_credentials(run_directory.get_credentials_directory(OPERATOR_NAME), authority)

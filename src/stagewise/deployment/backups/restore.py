@@ -23,7 +23,7 @@ from stagewise.deployment.backups.survivors import SurvivingExclusions
 from stagewise.deployment.configuration.launch_settings import revert_derived_settings
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import open_ledger
-from stagewise.deployment.members import read_members
+from stagewise.deployment.members import has_confirmed_members, read_members
 from stagewise.deployment.run_directory import (
     FIRST_COORDINATOR_NAME,
     RunDirectory,
@@ -51,6 +51,7 @@ from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
 from stagewise.transport.peers import (
     get_verifier_addresses,
     get_verifier_index,
+    merge_members,
     select_members,
 )
 
@@ -164,6 +165,8 @@ def _select_members(
     # The restored verifier must be a member, because nothing else has the ledger.
     count = 1 + min(map(get_verifier_index, verifier_names))
     stored = read_members(run_directory)
+    if has_confirmed_members(run_directory):
+        recorded = merge_members(recorded, stored)
     stored = (*stored, *cluster.verifiers[len(stored) : count])
     members = apply_member_changes(
         cluster, Membership(latest.verifiers, latest.topology), recorded, stored
@@ -184,7 +187,9 @@ def _collect_exclusions(
     run_directory: RunDirectory,
     survivors: Sequence[Path],
 ) -> SurvivingExclusions:
-    exclusions = SurvivingExclusions(state, run_directory.read_copy_id())
+    exclusions = SurvivingExclusions(
+        state, run_directory.read_copy_id(), run_directory.load_any_credentials()
+    )
     exclusions.read_etcd(run_directory.read_config().cluster, run_directory.read_external_id())
     exclusions.read_directory(RunDirectory(backup).exclusions_directory)
     exclusions.read_directory(run_directory.path)

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
 from stagewise.deployment.access.exclusions import (
@@ -17,6 +18,7 @@ from stagewise.deployment.access.exclusions import (
     read_exclusions,
     select_applicable_bans,
 )
+from stagewise.deployment.backups.later_phases import LaterPhases
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.reported_position import (
     HISTORY_FILE_NAME,
@@ -24,10 +26,6 @@ from stagewise.deployment.ledger.reported_position import (
     read_position_file,
 )
 from stagewise.deployment.phases.successor import FILE_NAME as SUCCESSOR_FILE_NAME
-from stagewise.deployment.phases.successor import (
-    Successor,
-    read_successor,
-)
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Evidence, Succession
 from stagewise.storage.entry import Entry, parse_entries
@@ -37,12 +35,16 @@ from stagewise.storage.files import iterate_entries, read_checkpoint
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.sqlite_log import DAMAGED_FILE_NAME, LEDGER_FILE_NAME, LedgerFile
+from stagewise.transport.identity import Credentials
 
 
 class SurvivingExclusions:
     """The union of the bans in several sources. A damaged source gives what it can."""
 
-    def __init__(self, backup_state: LedgerState, copy_id: str) -> None:
+    def __init__(
+        self, backup_state: LedgerState, copy_id: str, credentials: Credentials | None = None
+    ) -> None:
+        """`copy_id` and `credentials` are those of the directory that is restored."""
         self._state = backup_state
         self._copy_ids = {backup_state.copy_id, copy_id}
         self._copy_id = copy_id
@@ -51,9 +53,9 @@ class SurvivingExclusions:
         self._ignored_ids: dict[Path, set[str]] = {}
         self._warnings: list[str] = []
         self._other_runs: list[Exclusions] = []
-        self._successors: set[tuple[str, str]] = set()
-        """The run ID of each ended phase, with that of its successor."""
-        self._stored_successor: Successor | None = None
+        self._phases = LaterPhases(backup_state.run_id, copy_id, credentials)
+        self._named_runs: dict[str, Path] = {}
+        """By run ID, the directory of each other run that the operator has named as a source."""
         self.errors: list[str] = []
         """One for each source that may have bans, and cannot be read."""
         self.invitations: dict[str, Evidence | None] = {}
@@ -63,7 +65,7 @@ class SurvivingExclusions:
         self.latest_state = backup_state
         """Of the backup, or of a later ledger of the run that is restored."""
         if backup_state.succession:
-            self._successors.add((backup_state.run_id, backup_state.succession.run_id))
+            self._phases.add_link(backup_state.run_id, backup_state.succession.run_id)
 
     def list_warnings(self) -> list[str]:
         known_ids = self.invitations.keys() | get_exclusions(self._state).invitations
@@ -106,11 +108,15 @@ class SurvivingExclusions:
                 found.append(self._read_event_logs(log_directory))
         for path in (path for path in files if path.name == SUCCESSOR_FILE_NAME):
             with self.report_error(path):
-                self._read_successor(RunDirectory(path.parent))
+                self._phases.read_successor(RunDirectory(path.parent))
+        for owner in {path.parents[2] for path in files if path.match("credentials/*/*")}:
+            self._phases.read_credentials(RunDirectory(owner))
         for item in found:
             if item.run_id != self._state.run_id:
                 if accepts_copies or item.copy_id in ("", *self._copy_ids):
                     self._other_runs.append(item)
+                if accepts_copies and item.run_id:
+                    self._named_runs[item.run_id] = directory
             elif accepts_copies or item.copy_id in self._copy_ids:
                 self._add_exclusions(item)
             else:
@@ -118,31 +124,36 @@ class SurvivingExclusions:
 
     def list_phase_ids(self) -> set[str]:
         """Return the ID of the run, and of each later phase that a source has named so far."""
-        run_ids = {self._state.run_id}
-        while later := {new for old, new in self._successors if old in run_ids} - run_ids:
-            run_ids |= later
-        return run_ids
+        return self._phases.list_phase_ids(self._state.run_id)
 
     def add_later_phases(self) -> None:
         """Add the bans of the later phases. Call it after all sources have been read."""
         phase_ids = self.list_phase_ids()
         for item in (item for item in self._other_runs if item.run_id in phase_ids):
             self._add_exclusions(item)
+        known_ids = self.invitations.keys() | get_exclusions(self._state).invitations
+        lacking_ids = {
+            item.run_id
+            for item in self._other_runs
+            for invitation_id, evidence in item.invitations.items()
+            if evidence and invitation_id not in known_ids
+        }
+        for run_id in sorted(self._named_runs.keys() - phase_ids):
+            (self.errors if run_id in lacking_ids else self._warnings).append(
+                f"{self._named_runs[run_id]} has files of run {run_id}, which no source shows to "
+                "be a later phase of this run, so its bans are not used. If it is one, also pass "
+                "its directory of `stagewise init` as --evictions-from."
+            )
 
     def find_succession(self, verifiers: tuple[str, ...]) -> Succession | None:
         """Return the end of the run that is restored. `verifiers` stand in for unknown ones."""
-        if self.latest_state.succession and self.latest_state.copy_id == self._copy_id:
-            return self.latest_state.succession
-        successor = self._stored_successor
-        return Succession(successor.run_id, verifiers) if successor else None
-
-    def _read_successor(self, directory: RunDirectory) -> None:
-        if (successor := read_successor(directory)) is None:
-            return
-        run_id = directory.load_any_credentials().run_id
-        self._successors.add((run_id, successor.run_id))
-        if (run_id, directory.read_copy_id()) == (self._state.run_id, self._copy_id):
-            self._stored_successor = successor
+        is_same_copy = self.latest_state.copy_id == self._copy_id  # A trial has not ended.
+        recorded = self.latest_state.succession if is_same_copy else None
+        succession = self._phases.find_recorded_succession(recorded)
+        if is_same_copy:
+            started_ids = {item.run_id for item in self._other_runs}
+            succession = self._phases.infer_succession(succession, started_ids)
+        return succession and replace(succession, verifiers=succession.verifiers or verifiers)
 
     def read_etcd(self, cluster: ClusterConfig, external_id: str) -> None:
         state = LedgerState()
@@ -165,7 +176,7 @@ class SurvivingExclusions:
 
     def _get_exclusions(self, state: LedgerState) -> Exclusions:
         if state.succession:
-            self._successors.add((state.run_id, state.succession.run_id))
+            self._phases.add_link(state.run_id, state.succession.run_id)
         if state.run_id == self._state.run_id:
             self._evicted_ids.update(state.evictions)
             self.last_history_id = max(self.last_history_id, state.history_id)

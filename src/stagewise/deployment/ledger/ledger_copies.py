@@ -116,11 +116,13 @@ async def _list_discarded_copies(peers: Peers, copies: list[LedgerCopy]) -> list
     """Return the copied directories whose history a restore has replaced in one of `copies`."""
     if not (copied := [copy for copy in copies if copy.is_copied]):
         return []
-    history_id = max(copy.state.history_id for copy in copies)
+    states = [copy.state for copy in copies]
     if running := [copy for copy in copies if copy.is_running]:
         with suppress(OSError, RequestError):
             latest = await _download_state(peers, max(running, key=LedgerCopy.get_position))
-            history_id = max(history_id, latest.state.history_id)
+            states.append(latest.state)
+    # Until its first election, a restored ledger has only the ID of the history that it replaces.
+    history_id = max((item.history_id for item in states if not item.needs_unused_epoch), default=0)
     return [copy.name for copy in copied if copy.get_position()[0] < history_id]
 
 

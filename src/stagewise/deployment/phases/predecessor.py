@@ -1,10 +1,12 @@
 """The file in which a new phase keeps the workers of its predecessor until its start."""
 
+from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.phases.successor import read_successor
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.inheritance import decode_inheritance
@@ -24,6 +26,8 @@ class Predecessor(msgspec.Struct, frozen=True):
     source_settings_hash: str = ""
     """Both are those of the predecessor before the export."""
     format_version: Literal[1] = 1
+    replacement_count: int = 0
+    """That of its `Succession` record."""
 
 
 def store_predecessor(run_directory: RunDirectory, predecessor: Predecessor) -> None:
@@ -52,6 +56,7 @@ def read_inheritance(run_directory: RunDirectory) -> bytes:
     if not (predecessor_id := run_directory.load_authority().predecessor_id):
         return b""
     if (predecessor := read_predecessor(run_directory)) and predecessor.inheritance:
+        _refuse_abandoned_phase(predecessor, predecessor_id)
         return predecessor.inheritance
     remedy = (
         f"Run `stagewise init {run_directory.path}` to complete it."
@@ -61,3 +66,15 @@ def read_inheritance(run_directory: RunDirectory) -> bytes:
     raise DeploymentError(
         f"{run_directory.path / FILE_NAME} lacks the workers of run {predecessor_id}. {remedy}"
     )
+
+
+def _refuse_abandoned_phase(predecessor: Predecessor, predecessor_id: str) -> None:
+    """`--abandon-phase` removes the workers from the phase's directory, but not from its copies."""
+    source = RunDirectory(Path(predecessor.directory))
+    successor = read_successor(source)
+    is_replaced = successor and successor.replacement_count > predecessor.replacement_count
+    if successor and is_replaced and source.load_any_credentials().run_id == predecessor_id:
+        raise DeploymentError(
+            f"this phase was abandoned, and the workers of run {predecessor_id} continue in run "
+            f"{successor.run_id}. Use {successor.directory}."
+        )

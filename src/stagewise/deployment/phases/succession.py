@@ -30,7 +30,7 @@ from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.phases.predecessor import Predecessor, read_predecessor, store_predecessor
 from stagewise.deployment.phases.successor import (
     Successor,
-    find_successor_id,
+    find_successor,
     read_successor,
     store_successor,
 )
@@ -129,9 +129,14 @@ def end_predecessor(
     if abandoned and (other := read_predecessor(abandoned)):  # `start` refuses it from now on.
         store_predecessor(abandoned, replace(other, inheritance=b"", verifiers=()))
         copy_invitation_batches(abandoned, state, run_directory)
-    succession = Succession(authority.run_id, config.cluster.verifiers)
-    request_change(source, EndRun(succession, abandoned_id), Applied)
-    store_successor(source, Successor(authority.run_id, str(run_directory.path.resolve())))
+    count = 0
+    if previous := find_successor(source, state):
+        count = previous.replacement_count + (previous.run_id != authority.run_id)
+    succession = Succession(authority.run_id, config.cluster.verifiers, count)
+    replaced_id = state.succession.run_id if state.succession else ""
+    request_change(source, EndRun(succession, replaced_id), Applied)
+    path = str(run_directory.path.resolve())
+    store_successor(source, Successor(authority.run_id, path, replacement_count=count))
     return _request_state(source)
 
 
@@ -146,7 +151,12 @@ def complete_succession(
     copy_invitation_batches(source, state, run_directory)
     store_predecessor(
         run_directory,
-        replace(predecessor, inheritance=inheritance, verifiers=config.cluster.verifiers),
+        replace(
+            predecessor,
+            inheritance=inheritance,
+            verifiers=config.cluster.verifiers,
+            replacement_count=state.succession.replacement_count,
+        ),
     )
 
 
@@ -168,14 +178,17 @@ def _check_successor(
     source: RunDirectory, state: LedgerState, run_id: str, abandoned_id: str
 ) -> RunDirectory | None:
     """Refuse a second successor. Return the directory of the abandoned one, if that is known."""
-    if (other_id := find_successor_id(source, state)) in (None, run_id):
+    if (latest := find_successor(source, state)) is None:
         return None
-    successor, directory = read_successor(source), None
-    if successor and successor.run_id == other_id:
-        directory = RunDirectory(Path(successor.directory))
-        if not directory.list_credential_names() or directory.load_authority().run_id != other_id:
-            directory = None
-    is_started = directory is not None and detect_start(directory)
+    other_id, directory, is_started = latest.run_id, None, False
+    if (stored := read_successor(source)) and stored.run_id != run_id:
+        candidate = RunDirectory(Path(stored.directory))
+        if candidate.list_credential_names() and candidate.load_authority().run_id == stored.run_id:
+            is_started = detect_start(candidate)
+            if is_started or stored.run_id == other_id:  # A started phase outranks every record.
+                other_id, directory = stored.run_id, candidate
+    if other_id == run_id:
+        return None
     if is_started or other_id != abandoned_id:
         alternative = "" if is_started else f" If it never started, add --abandon-phase {other_id}."
         raise DeploymentError(

@@ -1,13 +1,15 @@
 """The file that marks the directory of an ended run, whose leader may be stopped or restored."""
 
 import contextlib
-from typing import Literal
+from collections.abc import Iterable
+from typing import Literal, TypeVar
 
 import msgspec
 
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
+from stagewise.protocol.records import Succession
 from stagewise.storage.errors import RunEndedError
 from stagewise.storage.ledger_contents import LedgerContents
 
@@ -20,6 +22,11 @@ class Successor(msgspec.Struct, frozen=True):
     run_id: str
     directory: str
     format_version: Literal[1] = 1
+    replacement_count: int = 0
+    """See `Succession.replacement_count`."""
+
+
+Source = TypeVar("Source", bound=Succession | Successor)
 
 
 def store_successor(run_directory: RunDirectory, successor: Successor) -> None:
@@ -37,12 +44,19 @@ def read_successor(run_directory: RunDirectory) -> Successor | None:
         raise DeploymentError(f"{path} is damaged: {error}") from None
 
 
-def find_successor_id(run_directory: RunDirectory, state: LedgerContents | None) -> str | None:
-    """The restore of a backup from before the end leaves a `state` without the successor."""
-    successor = (state.succession if state else None) or read_successor(run_directory)
-    return successor.run_id if successor else None
+def select_latest(sources: Iterable[Source | None]) -> Source | None:
+    """Return the first of `sources` whose phase none of the others has replaced."""
+    return max(filter(None, sources), key=lambda item: item.replacement_count, default=None)
+
+
+def find_successor(
+    run_directory: RunDirectory, state: LedgerContents | None
+) -> Succession | Successor | None:
+    """A restored `state` can be outdated, and so can a copy of `run_directory`."""
+    sources = [state.succession if state else None, read_successor(run_directory)]
+    return select_latest(sources)
 
 
 def refuse_ended_run(run_directory: RunDirectory, state: LedgerContents | None) -> None:
-    if successor_id := find_successor_id(run_directory, state):
-        raise RunEndedError(successor_id)
+    if successor := find_successor(run_directory, state):
+        raise RunEndedError(successor.run_id)
