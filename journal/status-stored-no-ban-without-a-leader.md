@@ -1,0 +1,13 @@
+# `status` showed an eviction without a leader, and did not store it
+
+Found by a model tester, on real processes.
+
+**Symptom.** With the coordinator down, `status` printed an eviction from the verifiers' ledger. After the loss of all disks and a restore, the worker committed again.
+
+**Cause.** Only a current leader's state was stored.
+
+**Fix.** Without a leader, the bans come from the verifiers' ledger. It need not be current, because a confirmed ban is permanent.
+
+**Cost.** A second read of the ledger, once for each new eviction.
+
+**Test.** `test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes[False]`.
