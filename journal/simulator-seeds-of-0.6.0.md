@@ -10,7 +10,7 @@
 The default scenario splits no upload, because its links have no rate limit. `shared-uploads` tells the verifier that they are slow,
 and has about 100 parts from auditors in a seed. It is a scenario of its own, since one more draw would have changed every existing seed.
 
-None of the four failures lost data or committed a wrong result. `tests/simulator/test_open_seeds.py` has them, and none is fixed.
+None of the four failures lost data or committed a wrong result. Harness tests in `tests/testing/test_probation.py` have since replaced the three late evictions.
 They appeared after changes to the scheduler, but the two ranges differ, so we do not know whether those changes caused them.
 
 | Seed | Failure | Cause |

@@ -43,6 +43,9 @@ def shared_cluster(tmp_path_factory) -> Iterator[RecordedCluster]:
 @pytest.fixture
 def cluster(shared_cluster) -> Iterator[RecordedCluster]:
     yield shared_cluster
+    for item in shared_cluster.wait_until(lambda status: True).workers:
+        if item.name == "scripted" and item.state != "evicted":
+            shared_cluster.evict_worker(item.worker_id)  # Absent members raise the quorum.
     status = shared_cluster.wait_for_more_steps(2)
     assert not [item for item in status.workers if item.evidence and item.name != "scripted"]
     assert not list(shared_cluster.take_exits())

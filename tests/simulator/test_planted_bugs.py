@@ -144,6 +144,7 @@ def count_empty_mirrors_in_elections(monkeypatch):
 
 def accept_refuted_uploads(monkeypatch):
     force_attack(monkeypatch, "noise,target=weight_gradient")
+    disable_final_strikes(monkeypatch)
     decide_verdict = ShareCheck._decide_verdict
 
     def accept_upload(check):

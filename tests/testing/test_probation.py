@@ -11,6 +11,7 @@ from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection.worker_states import Outcome
 from stagewise.testing.harness.cases import Case, create_gross_mixture
 from stagewise.testing.harness.matrix import run_case
+from stagewise.verifier.audits import probes as probes_module
 from stagewise.verifier.audits.probes import Probes
 from tests.testing.harness_runs import (
     assert_evicted_without_damage,
@@ -343,6 +344,38 @@ def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent(reviewer):
         harness.cluster.list_workers(0)[0].machine.kill_process()
         result = run_case(harness, Case("", (attack,), 22))
     assert_evicted_without_damage(result)
+
+
+@CONSISTENT_FORGER
+def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_slowed():
+    with create_harness(*TWO_STAGES, "local.workers_per_stage=3") as harness:
+        harness.run_steps(2)
+        slow_worker, attacker, _ = harness.cluster.list_workers(0)
+        slow_worker.machine.process.is_paused = True
+        attacker.start_attack(parse_attack_spec("zeros,target=weight_gradient"), {})
+        result = run_case(harness, Case("", (), 22))
+    assert_evicted_without_damage(result)
+
+
+def test_p4_constant_attacker_that_withholds_its_audits_is_evicted():
+    result = run_attacks(["constant,reviewer=withhold,stage=1"], *TWO_STAGES, start_step=0)
+    assert_evicted_without_damage(result)
+
+
+def test_p4_worker_that_lags_behind_the_probes_passes_each_only_once(monkeypatch):
+    """A worker that repeats one result would otherwise pass until its probation ends."""
+    test_worker, passed_probes = Probes._test_worker, []
+
+    async def record_probe(probes, link, probe, attempt):
+        passed_probes.append((link.worker_id, probe.attempt.id))
+        await test_worker(probes, link, probe, attempt)
+
+    monkeypatch.setattr(Probes, "_test_worker", record_probe)
+    monkeypatch.setattr(Probes, "_needs_new_probe", lambda probes, *_: not probes._probes)
+    monkeypatch.setattr(probes_module, "PROBE_INTERVAL_ATTEMPTS", 1)
+    with create_harness(*TWO_STAGES, "training.microbatch_count=2") as harness:
+        harness.run_steps(8)
+    assert passed_probes and len(passed_probes) == len(set(passed_probes))
 
 
 def test_p4_attacker_is_evicted_although_crashes_refuse_most_attempts(monkeypatch):

@@ -164,8 +164,9 @@ class Auditors:
             claim.is_disputed = False
         elif claim.worker_id in outvoted_ids:
             detail = self.refute_claim(claim, name, "that of a quorum of workers")
-            # A single opponent has won only through a violation, which a neighbour can cause.
-            if sum(digest != claim.digest for digest in vote.digests.values()) > 1:
+            # Fewer opponents have won only through a violation, which a neighbour can cause.
+            opponent_count = sum(digest != claim.digest for digest in vote.digests.values())
+            if opponent_count >= max(2, self.quorum.majority_count):
                 claim.refutation = detail
         elif vote.is_disputed:
             self.undecided_count = max(self.undecided_count, len(vote.digests))

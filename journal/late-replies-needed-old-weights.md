@@ -1,0 +1,13 @@
+# A late reply got no verdict once its weights were gone
+
+**Found by** an expected failure of 0.6.0.
+
+**Symptom.** Zeros that arrived 1.5 s late gave no first strike within 20 attempts.
+
+**Cause.** A late reply was audited anew, and by then no peer had the weights. Late input gradients were ignored.
+
+**Fix.** A peer has repeated the task, and its auditors' digests decide the late reply too, in both directions. Such a repetition is audited at any `audit_fraction`.
+
+**Cost.** Those audits, below a fraction of 1. A late upload still has no verdict, because peers redo it with other seeds.
+
+**Test.** `test_p4_worker_that_sends_late_zeros_is_evicted_in_time[late_first_strike]`.
