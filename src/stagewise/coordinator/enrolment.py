@@ -41,14 +41,9 @@ def create_identities(
         sizes[stage_index] += 1
         invitation_ids.add(invitation_id)
         worker_id = first_id + len(identities)
+        draw_key = 0 if is_pinned else generator.getrandbits(DRAW_KEY_BITS)
         identities[key] = WorkerIdentity(
-            worker_id,
-            stage_index,
-            key,
-            invitation_id,
-            application.name,
-            is_pinned,
-            draw_key=0 if is_pinned else generator.getrandbits(DRAW_KEY_BITS),
+            worker_id, stage_index, key, invitation_id, application.name, is_pinned, draw_key
         )
         if len(identities) == MAX_ENROLMENT_SIZE:
             break
