@@ -14,6 +14,7 @@ def audit_run(run_directory: RunDirectory) -> AuditReport:
     """Check all ledgers and blobs in `run_directory`."""
     cluster, report = run_directory.read_config().cluster, AuditReport()
     if not run_directory.has_ledger():
+        run_directory.refuse_backup()
         raise DeploymentError(
             f"{run_directory.path} has no ledger. Audit the directory of `stagewise local`, or "
             "that of a coordinator or a verifier that has run."

@@ -85,7 +85,7 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     config = replace(config, training=replace(config.training, settings_revision=revision))
     request = ChangeSettings(get_shared_settings(config), recorded.get(REVISION_KEY))
     if request.values == recorded:
-        click.echo("The run already has these settings.")
+        click.echo("Outside [cluster], the run already has these settings.")
     else:
         reply = request_change(run_directory, request, Applied)
         step = reply.committed_step_count

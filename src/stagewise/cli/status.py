@@ -70,6 +70,7 @@ def _format_overview(status: RunStatus) -> str:
     degraded = ", degraded" if status.state == "training" and status.warnings else ""
     cause = f" after {status.reload_cause}" if status.reload_cause else ""
     since = f", since {format_time(status.leader_unix_time)}" if status.leader_unix_time else ""
+    retained_steps = (0,) * status.retains_initial_step + status.retained_steps
     rows = {
         "run": f"{status.run_id}, {status.state}{cause}{degraded}",
         "leader": f"{status.leader or 'none'}, epoch {status.epoch}{since}",
@@ -84,7 +85,7 @@ def _format_overview(status: RunStatus) -> str:
         "remaining": _format_remaining_time(status),
         "workers": workers or "none",
         "settings": f"revision {status.settings.get(REVISION_KEY, 0)}",
-        "retained steps": ", ".join(map(str, status.retained_steps)) or "none",
+        "retained steps": ", ".join(map(str, retained_steps)) or "none",
         "pinned steps": ", ".join(map(str, status.pinned_steps)) or "none",
     }
     return "\n".join(f"{label:<16}{value}" for label, value in rows.items())

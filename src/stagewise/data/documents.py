@@ -288,7 +288,11 @@ def _read_parquet(
 
 
 def _describe_missing_field(field: str, names: Iterable[str]) -> str:
-    return f"there is no field {field!r}. Select one of {list(names)[:20]} with --field."
+    names = list(names)[:20]
+    remedy = f"Select one of {names} with --field of `stagewise prepare-data`"
+    if "messages" in names:
+        remedy = "Tokenize conversations with `stagewise prepare-data --format chat`"
+    return f"there is no field {field!r}. {remedy}."
 
 
 def _import_pyarrow(path: Path) -> ModuleType:
