@@ -16,5 +16,8 @@ Found by a model tester who read those fixes and tried to break them. The sixth,
 
 My first fix of the last one accepted any token that ends the probe's call. On TRL's templates it then cut DeepSeek's parallel calls before their end token, so the next turn must follow.
 
+A further model tester broke the fix of the fifth: a long trained reply counted if its short prompt was reworded. A shared reply now suffices if it is three fifths of the conversation (`reply_after_short_prompt`).
+That limit lies between the two testers' cases. A long fixed refusal after short prompts is therefore omitted too, because its loss is that of trained text.
+
 The fifth was a wrong guess of the design: I had thought about conversations that share a long prompt, and not about those that share a reply. The tests are in `tests/deployment/test_chat_run.py`,
 `tests/data/test_chat_samples.py` and `tests/data/test_held_out.py`. The first start of a run of 0.6.0 now writes its data record again, about 100 KB.

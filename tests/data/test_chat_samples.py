@@ -165,15 +165,24 @@ def test_overwritten_index_is_refused(tmp_path, monkeypatch, file_limit, is_trun
         sampler.get_samples([0])
 
 
-@pytest.mark.parametrize("repeated_roles", [[0], [1], [0, 1]], ids=["prompt", "reply", "both"])
+@pytest.mark.parametrize(
+    ("repeated_roles", "prompt_size", "is_duplicate"),
+    [([0], 40, False), ([1], 40, False), ([0, 1], 40, True), ([1], 8, True)],
+    ids=["prompt", "reply", "both", "reply_after_short_prompt"],
+)
 def test_conversation_is_a_near_duplicate_only_with_its_prompt_and_its_reply(
-    tmp_path, repeated_roles
+    tmp_path, repeated_roles, prompt_size, is_duplicate
 ):
     generator = random.Random(0)
     pairs = [[generator.randbytes(40).hex() for _ in range(2)] for _ in range(40)]
     conversations = [
         [
-            (pair[role] if role in repeated_roles else generator.randbytes(40).hex()) + str(index)
+            (
+                pair[role]
+                if role in repeated_roles
+                else generator.randbytes((prompt_size, 40)[role]).hex()
+            )
+            + str(index)
             for role in range(2)
         ]
         for index, pair in enumerate(pairs * 20)
@@ -185,4 +194,4 @@ def test_conversation_is_a_near_duplicate_only_with_its_prompt_and_its_reply(
     (fraction,) = (
         create_masked_sampler(path, sequence_length=256).estimate_duplicated_fractions().values()
     )
-    assert fraction == (len(repeated_roles) == 2)
+    assert fraction == is_duplicate

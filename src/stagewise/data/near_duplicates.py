@@ -20,6 +20,8 @@ from stagewise.model.labels import mark_counted
 
 MIN_SHARED_FRACTION = 0.4
 """Of the passages of a near-duplicate."""
+MIN_REPLY_FRACTION = 0.6
+"""If the replies are this much of a conversation, another prompt does not make it distinct."""
 PASSAGE_ENTROPY_RATIO = 5
 """A passage has this many times the bits that a position in the mixture needs, by the entropy of
 single tokens. Independent text then rarely has the same passage."""
@@ -63,8 +65,11 @@ def find_near_duplicates(texts: Sequence[HeldOutText], scans: Sequence[Scan]) ->
             np.bincount(indices, item, 2 * len(text.segments)).reshape(-1, 2)
             for item in (None, weights)
         )
-        # Distinct conversations can share either their prompts or their replies.
-        is_copy = (shared_counts >= MIN_SHARED_FRACTION * counts).all(1)
+        # Distinct conversations can share their prompts, or a short reply such as a label.
+        is_shared_part = shared_counts >= MIN_SHARED_FRACTION * counts
+        reply_counts = np.bincount(text.segment_indices, mark_counted(text.tokens), len(counts))
+        is_long = reply_counts >= MIN_REPLY_FRACTION * np.bincount(text.segment_indices)
+        is_copy = is_shared_part[:, 1] & (is_shared_part[:, 0] | is_long & (counts[:, 1] > 0))
         # A small source holds out keys that the scans of the others have not looked for.
         is_unscanned = text.segments["key"] >= min(scan.key_limit for scan in scans)
         is_duplicate = np.where(counts.any(1), is_copy, is_unscanned)
