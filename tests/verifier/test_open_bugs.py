@@ -1,0 +1,135 @@
+"""Open bugs of the scheduler and of large stages. All times are virtual."""
+
+import asyncio
+import gc
+import random
+import weakref
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+import torch
+
+from stagewise.protocol.base import Done, RequestError
+from stagewise.protocol.worker import Forward, WeightsChunk
+from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES, estimate_stage_sizes
+from stagewise.testing.simulator.loop import run_in_virtual_time
+from stagewise.transport.link import LinkProfile
+from stagewise.verifier.attempt import share_check
+from stagewise.verifier.scheduling import replica_feed
+from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.worker.session import Session
+from tests.verifier.test_deadlines import AUDIT, create_pool, lower_estimates, measure_wait
+from tests.verifier.test_pool import LARGE_MODEL, OpenPool
+from tests.verifier.test_scheduling import create_harness
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@mark_open_bug("the estimate omits the fractional widths of `auto`")
+def test_memory_estimate_covers_the_largest_auto_upload():
+    pool = OpenPool(worker_count=1, model=LARGE_MODEL)
+    assert estimate_stage_sizes(pool.config, 1).upload >= max(pool.upload_sizes.values())
+
+
+@mark_open_bug("the verifier believes each `old_weights` error")
+def test_repeated_old_weights_error_gets_few_full_downloads(monkeypatch):
+    execute_batch, requests = Session._execute_batch, []
+
+    async def deny_weights(session, batch):
+        if session._engine._attacker is worker.attacker and isinstance(batch[0], Forward):
+            raise RequestError("old_weights", "the worker has no such replica")
+        return await execute_batch(session, batch)
+
+    with create_harness(4) as harness:
+        harness.run_steps(3)
+        worker = harness.cluster.list_workers(1)[0]
+        worker.link.on_request = requests.append
+        monkeypatch.setattr(Session, "_execute_batch", deny_weights)
+        harness.run_steps(20)
+    assert sum(isinstance(item, WeightsChunk) and not item.offset for item in requests) <= 3
+
+
+@mark_open_bug("only the oldest request of a worker has a deadline")
+def test_audit_behind_a_slow_transfer_has_its_own_deadline():
+    """A link sample or the payload of a probe takes 100 s, and nine peers can audit instead."""
+
+    async def measure_audit_wait():
+        link = pool.links[0]
+        lower_estimates(link)
+        link.timing.planned_speed = link.timing.speed
+        link.connection.call.return_value = asyncio.get_running_loop().create_future()
+        link.send_request(Done(), Done, RequestCost(RequestKind.TRANSFER, reply_size=10_000))
+        return await measure_wait(pool, AUDIT)
+
+    pool = create_pool(is_selected=False)
+    assert run_in_virtual_time(measure_audit_wait()) < 10
+
+
+@mark_open_bug("the fetch from an auditor has no bound on its time")
+def test_withheld_upload_is_not_fetched_from_a_slow_auditor(monkeypatch):
+    """Worker 1 has failed to send its upload. Its auditor needs days, and eight peers minutes."""
+    pool = OpenPool(worker_count=10, model=LARGE_MODEL)
+    auditor, codec = pool.links[0], max(pool.upload_sizes, key=pool.upload_sizes.get)
+    lower_estimates(auditor)
+    auditor.timing.planned_speed = auditor.timing.speed
+
+    async def fetch_at_uplink_rate(tasks, source):
+        await asyncio.sleep(pool.upload_sizes[codec] / source.timing.uplink)
+        return True
+
+    async def measure_fetch_seconds():
+        audits = mock.Mock(collect_excluded_ids=set, needs_quorum=lambda upload: False)
+        audits.tasks = mock.Mock(pool=pool, host=mock.Mock(random=random.Random(0)))
+        upload = mock.Mock(is_confirmed=True, list_supporter_ids=lambda: [1, 0])
+        upload.upload_format.codec = codec
+        check = share_check.ShareCheck(audits, mock.Mock(), pool.links[1], upload)
+        await check._fetch_from_one_worker(mock.AsyncMock(has_source_failed=True))
+        return asyncio.get_running_loop().time()
+
+    monkeypatch.setattr(share_check, "start_audit", mock.Mock())
+    monkeypatch.setattr(share_check, "UploadTransfer", lambda tasks, source, claim: source)
+    monkeypatch.setattr(share_check, "fetch_upload", fetch_at_uplink_rate)
+    assert run_in_virtual_time(measure_fetch_seconds()) < 3600
+
+
+@mark_open_bug("only the next attempt releases the older replicas")
+def test_commits_during_a_pause_retain_no_older_large_replica():
+    references = []
+
+    def create_state(version):
+        references.append(weakref.ref(replica := torch.zeros(1)))
+        return SimpleNamespace(version=version, replica_hash=str(version), replica=replica)
+
+    async def count_retained_replicas():
+        codec = mock.Mock(full_size=MIN_LARGE_REPLICA_BYTES, delta_size=1)
+        feed = replica_feed.ReplicaFeed(mock.Mock(), codec, create_state(0), 4, lambda: 4)
+        for version in range(1, 5):
+            feed.publish_state(create_state(version), memoryview(b"x"))
+        gc.collect()
+        return sum(reference() is not None for reference in references)
+
+    assert run_in_virtual_time(count_retained_replicas()) <= 2
+
+
+@mark_open_bug("refusals advance the expiry of the replica's file")
+def test_refusals_do_not_restart_a_large_download(monkeypatch):
+    monkeypatch.setattr(replica_feed, "MIN_LARGE_REPLICA_BYTES", 0)
+    monkeypatch.setattr(replica_feed, "CHUNK_SIZE", 256)
+    offsets = []
+
+    def record_offset(request):
+        if isinstance(request, WeightsChunk):
+            offsets.append(request.offset)
+
+    with create_harness(2, "compression.weights=int2") as harness:
+        harness.run_steps(3)
+        harness.add_attacks(["zeros,stage=0,count=2,target=activation,reviewer=confirm"])
+        harness.cluster.add_worker(1)
+        link = harness.cluster.workers[-1].link
+        link.profile, link.on_request = LinkProfile(1e9, 2e3, 0.02), record_offset
+        while offsets.count(0) < 2 and harness.totals.attempt_count < 80:
+            harness.run_attempt()
+    assert offsets.count(0) == 1
