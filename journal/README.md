@@ -2,9 +2,13 @@
 
 One entry for each design decision or fault: the problem, the options with their numbers, and what failed.
 An entry describes the code of its time, and the [manual](../README.md#documentation) describes today's.
-Under each topic, the entries since release 0.5.0 come first. A *superseded* entry is about a mechanism that has been replaced. Its attack or fault may still be worth a test.
+Under each topic, the entries since release 0.6.0 come first. A *superseded* entry is about a mechanism that has been replaced. Its attack or fault may still be worth a test.
 
 ## Exact arithmetic and kernels
+
+- [The kernel cache omitted the modules that only define constants](kernel-cache-omitted-constants.md)
+
+Release 0.6.0:
 
 - [The definition of the exact arithmetic](exact-arithmetic.md)
 - [Codecs with the same bits on every device](exact-codecs.md)
@@ -34,6 +38,14 @@ Superseded by [CPU kernels of the exact arithmetic](exact-cpu-kernels.md):
 - [CPU kernels for small stages](cpu-kernels.md)
 
 ## Audits
+
+- [One honest voter in each vote](one-honest-voter.md)
+- [An auditor discarded an upload in transit, and got a failure](auditor-discarded-an-upload-in-transit.md)
+- [A dispute never expired](disputes-never-expire.md)
+- [Two of four workers could give a strike](two-of-four-give-a-strike.md)
+- [A slow voter was counted as live, and never drawn](slow-voter-is-never-drawn.md)
+
+Release 0.6.0:
 
 - [Hash audits](hash-audits.md)
 
@@ -84,6 +96,11 @@ Superseded by [One state machine for workers](worker-states.md):
 
 ## Statistical checks
 
+- [A stage of only attackers committed earlier gradients](earlier-gradients-were-committed.md)
+- [Forgeries with an honest twin (not fixed)](forgeries-with-an-honest-twin.md)
+
+Release 0.6.0:
+
 - [A baseline between two unlike cohorts](baseline-between-two-cohorts.md)
 
 Up to release 0.5.0:
@@ -113,6 +130,13 @@ Superseded by [Hash audits](hash-audits.md):
 - [Evicting a weight-gradient attacker on any link](gradient-products.md)
 
 ## Workers' states and eviction
+
+- [A late reply got no verdict once its weights were gone](late-replies-needed-old-weights.md)
+- [A worker could pass one probe repeatedly](passed-probe-was-repeated.md)
+- [The payload test of a probation accepted any upload](payload-test-accepted-any-upload.md)
+- [An oversized or wrongly typed reply gave no strike](refused-reply-gave-no-strike.md)
+
+Release 0.6.0:
 
 - [A worker with a strike computes each result twice](repeated-computation.md)
 - [One state machine for workers](worker-states.md)
@@ -159,6 +183,13 @@ Superseded by [One state machine for workers](worker-states.md):
 
 ## Quorums and membership
 
+- [Faked shortages repeated the draw of the moves (narrowed, still open)](faked-shortages-repeated-the-draw.md)
+- [A stage's first members were a quorum](first-members-are-a-quorum.md)
+- [A new leader moved live workers to balance departed ones](new-leader-counted-past-workers.md)
+- [After turnover, fewer than a third of the members were a quorum](turnover-lowers-the-quorum.md)
+
+Release 0.6.0:
+
 - [Trusted workers](trusted-workers.md)
 - [Who votes while volunteers come and go](voters.md)
 
@@ -182,6 +213,14 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [Newcomers without the weights prevent strikes (open)](newcomers-prevent-strikes.md)
 
 ## Step time, scheduling and transport
+
+- [A busy verifier accepted three sockets a second](accept-queue-collapsed.md)
+- [An early upload began for a worker that had failed](early-upload-of-a-lost-worker.md)
+- [One failed allocation stopped all traffic of a worker with a rate cap](failed-delivery-stopped-the-rate-cap.md)
+- [A late `Reduce` ran after its attempt's refusal](reduce-after-refusal.md)
+- [A relay forgot the new owner that it had just found](relay-forgets-the-new-owner.md)
+
+Release 0.6.0:
 
 - [Large files bypass the page cache](direct-io.md)
 - [Stalls, disk space, settings, transfers and takeovers at real size](large-state-beside-steps.md)
@@ -238,6 +277,12 @@ Superseded by [One state machine for workers](worker-states.md):
 
 ## Training, models and compression
 
+- [The default schedule and masks ignored the run that they were for](defaults-ignored-the-run.md)
+- [Exports that did not match the training](export-differs-from-training.md)
+- [A mean over no tokens was reported as a loss of 0](loss-of-no-tokens.md)
+
+Release 0.6.0:
+
 - [Conversations: two flags in the labels](chat-data.md)
 - [Uploads carry a leading component](leading-components.md)
 - [The gap to dense Muon](loss-gap.md)
@@ -268,6 +313,21 @@ Superseded by [Muon with one rational function](rational-muon.md):
 - [Muon on a verifier](muon.md)
 
 ## Data and the held-out loss
+
+- [Conversations trained on the wrong tokens](chat-trains-on-wrong-tokens.md)
+- [A derived run trained on the data of an earlier revision](derived-run-had-an-earlier-revision.md)
+- [`evaluate --data` did not use the run's data settings](evaluate-had-other-settings.md)
+- [Nine faults in the fixes of the data path](faults-in-the-data-fixes.md)
+- [The held-out samples favored the last sources](held-out-samples-favored-the-last-sources.md)
+- [Text whose passages could not match looked unrelated](incomparable-passages-looked-unrelated.md)
+- [Near-duplicates in the held-out loss](near-duplicates.md)
+- [A damaged Parquet file gave wrong tokens](parquet-checksums-were-ignored.md)
+- [A pinned step from before a rollback lost the record of its data](pinned-step-lost-its-data-periods.md)
+- [`data.mask_documents` was ignored for sources of release 0.5.0](positional-sources-were-not-masked.md)
+- [Replies trained without their prompts](replies-without-prompts.md)
+- [A `chmod` of an index ended the coordinator](touched-index-ends-the-run.md)
+
+Release 0.6.0:
 
 - [The held-out part is selected by content](held-out-split-by-content.md)
 - [Two kinds of stored runs lost something in the upgrade](released-data-was-not-read-whole.md)
@@ -312,6 +372,17 @@ Up to release 0.5.0:
 - [An upgraded run took rewritten data for the effect of a corrected reader](upgrade-took-rewrites-for-reader-fixes.md)
 
 ## Ledger, storage and failover
+
+- [`chown -R` detached a local run from etcd](change-of-owner-detached-etcd.md)
+- [A command reported an unconfirmed entry that a later command omitted (partly open)](command-reports-an-unconfirmed-entry.md)
+- [Direct I/O went through Python's unaligned buffer](direct-io-used-an-unaligned-buffer.md)
+- [A mirror acknowledged an entry whose sync had failed](failed-sync-was-acknowledged.md)
+- [A removal counted copies that had been deleted](removal-counted-deleted-copies.md)
+- [With four verifiers, a replaced one and one old disk forked the ledger](replaced-verifier-of-four-forked-the-ledger.md)
+- [A second copy of `nodes/` kept the first one's write-ahead log](second-copy-kept-a-stale-wal.md)
+- [Slow syncs of a mirror deposed the leader for ever](slow-sync-deposed-the-leader.md)
+
+Release 0.6.0:
 
 - [Blobs are deleted only after a successor is verified](blobs-wait-for-a-successor.md)
 - [What a failover costs under load](failover-under-load.md)
@@ -376,6 +447,28 @@ Up to release 0.5.0:
 
 ## Backups, restores, rollbacks and exports
 
+- [The facts that must outlive an operation](facts-that-outlive-an-operation.md)
+- [A backup from a relay's bundle had no detector secrets](backup-of-a-relay-lacked-secrets.md)
+- [A backup needed a directory sync, and permission to read](backups-needed-more-of-their-store.md)
+- [A copy in the operator's directory conflicted with the restored run](copied-ledger-outlived-a-restore.md)
+- [After a restore, an evicted newcomer's invitation looked unused](evicted-newcomer-looked-uninvited.md)
+- [A revocation after one restore evicted honest workers in the next](later-revocation-evicted-a-restored-worker.md)
+- [After a restore, any key could use an expired invitation with a copied receipt](receipt-extended-any-keys-invitation.md)
+- [A restore ignored the next phase that the operator had named](restore-ignored-a-named-phase.md)
+- [A restore preferred an abandoned phase to the real successor](restore-named-an-abandoned-phase.md)
+- [After a restore, the evictions omit a worker that joined after the backup (open)](restore-omits-an-evicted-newcomer.md)
+- [A restore on the verifier of a pending removal had no leader](restore-on-a-leaving-verifier.md)
+- [A restored run retained a pinned step that its backup omitted](restore-retained-an-omitted-pin.md)
+- [A restore ignored an accepted removal behind one router](restore-revived-a-removed-verifier.md)
+- [The restore of an ended phase forgot its successor's evictions](restore-revived-an-ended-run.md)
+- [One unreadable backup hid the evictions in all later ones](restore-skipped-unreadable-evidence.md)
+- [A copy of a restored ledger counted as a discarded history](restored-copy-discarded-itself.md)
+- [A restore, a next phase or a rotation used other verifiers than the ledger had](restores-dropped-to-one-machine.md)
+- [`status` showed an eviction without a leader, and did not store it](status-stored-no-ban-without-a-leader.md)
+- [A trial's backup lowered the deployment's quorum](trial-lowered-the-deployments-quorum.md)
+
+Release 0.6.0:
+
 - [Backups and exports in object stores](object-stores.md)
 - [Pinned steps](pinned-steps.md)
 
@@ -425,6 +518,24 @@ Superseded by [Hash audits](hash-audits.md):
 
 ## Commands, settings and deployment
 
+- [The client stored invalid batches, and recorded valid ones repeatedly](client-invitations.md)
+- [A waiting `configure` undid an `init`](configure-undid-init.md)
+- [A copy of an abandoned phase could be started](copy-of-an-abandoned-phase-started.md)
+- [Four false messages, and a unit without a cache](five-misleading-messages.md)
+- [Interrupted commands could not be repeated](interrupted-commands.md)
+- [An ended run and an outdated copy issued invitations](invitations-of-an-outdated-directory.md)
+- [`local` forked a deployment](local-forked-a-deployment.md)
+- [The next phase omitted the last steps](next-phase-omitted-steps.md)
+- [The phase after a restore refused a worker for good](next-phase-refused-a-restored-worker.md)
+- [A next phase renamed its verifiers](next-phase-renamed-verifiers.md)
+- [Revoked invitations made a next phase impossible](revocations-filled-the-inheritance.md)
+- [A rotation omitted a verifier that another operator had added](rotation-omitted-an-added-verifier.md)
+- [After a rotation, the run stalled until someone ran `status`](rotation-waited-for-the-operator.md)
+- [SIGTERM left staging directories](sigterm-left-staging-directories.md)
+- [Two phases could take over one run's workers](two-phases-forked-the-run.md)
+
+Release 0.6.0:
+
 - [Each node has only its own key](credentials.md)
 - [Invitations in the ledger](invitations-in-the-ledger.md)
 - [Phases with the same workers](phases.md)
@@ -463,6 +574,10 @@ Up to release 0.5.0:
 
 ## Monitoring
 
+- [A stall named the healthy backup](stall-named-the-healthy-backup.md)
+
+Release 0.6.0:
+
 - [The status named the wrong bottleneck under refusals](bottleneck-under-refusals.md)
 - [The dashboard gave wrong answers at a run's end and after a rollback](dashboard-wrong-answers.md)
 - [Traffic counters in the summary](traffic-counters.md)
@@ -497,6 +612,13 @@ Up to release 0.5.0:
 - [Idle workers noticed their verifier's reboot only after 10 s](workers-stayed-on-a-dead-connection.md)
 
 ## Testing and measurement
+
+- [Random sequences of the operator's commands](command-sequences.md)
+- [An expected failure accepted any violation](hidden-violations.md)
+- [Checks that had become less strict than in 0.5.0](restored-checks.md)
+- [The history checker did not see what a verifier summed](unchecked-sums.md)
+
+Release 0.6.0:
 
 - [Adversaries and checks under hash audits](adversaries-under-hash-audits.md)
 - [Checks that became weaker with hash audits](checks-weakened-by-hash-audits.md)

@@ -37,9 +37,7 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Ledger, restores and settings
 
-- A replaced verifier that returns beside an old disk is untested with four or more verifiers. Receipts do not cover refusals.
 - A standby's event log can keep a gap while the run is paused.
-- With 2 or 4 verifiers, a command can report an entry that a dead coordinator never wrote. A command on that coordinator's directory could later answer one record short.
 - With etcd's replies delayed by 2.6 s, `status` once said `stalled` in most samples while steps committed, and kept the earlier step time for a minute.
 - An added verifier may not make waiting settings fit, because the placement uses the settings in force.
 - Once, on loaded cores, commits resumed 23 s after a rollback that had waited for a failover.
@@ -78,3 +76,18 @@ None has a reproduction or a test, and a later fix may cover some.
 - The first step of a 7B stage reports a stall of the storage while Muon runs. Two of five honest 7B workers on shared cores were late once.
 - One gross attacker on the slowest link lasted 24 attempts at 8 steps in flight, in one of 163 random harness runs.
 - A link sample on a slow uplink holds back the replies to three deltas. The worker then misses one attempt, and its vote, although its downlink is idle.
+
+## Left by the fixes after release 0.6.0
+
+From reading the code, unless a run is named.
+
+- Beside 3 fast workers, a sixth slow volunteer cut the steps in 20 s from 46 to 10, because the quorum then needs a slow worker in each audit. One run, without a control.
+- Invitations that are issued one at a time, or while no coordinator leads, give a low `min_workers_per_stage`. A rotation lowers it only from the next `invite`.
+- A neighbour that makes honest workers violators removes them from the draw, and an undisputed vote needs no majority.
+- Slow newcomers are no members, so they stop counting while they are absent or overdue.
+- Attackers may choose the donor of a move by going offline in the other stages.
+- A `status` that only a standby answers, with no verifier reachable, stores no ban. A rotation on an outdated copy uses that copy's members while no node answers.
+- A copy of an ended run's directory still issues invitations, with a warning, while no node of either phase answers.
+- Without file birth times, as on NFS, `chown -R` gives a local run new etcd keys.
+- With over 4,096 token files, moving an `.idx` ends a masked run's coordinator.
+- Spare embedding rows are not reset for new tokens if another tool wrote the token files.
