@@ -80,7 +80,9 @@ def test_small_drift_is_evicted(target):
     ],
 )
 def test_p10_no_forged_upload_is_committed(attack):
-    assert_evicted_without_damage(run_attacks([f"{attack},count=3"], FASTEST_LINKS))
+    """The 20 attempts count from the first changed byte. A codec can round a scaled row away."""
+    result = run_attacks([f"{attack},count=3"], FASTEST_LINKS, attempt_limit=100)
+    assert_evicted_without_damage(result)
 
 
 def test_p10_only_audits_expose_a_forgery_in_the_checksum_null_space():

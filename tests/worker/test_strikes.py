@@ -95,7 +95,7 @@ def test_lasting_kernel_error_ends_on_the_reference_back_end_before_the_third_st
 
 
 def test_new_connection_starts_without_a_strike():
-    worker = create_faulty_worker("jitter,size=0.01")
+    worker = create_faulty_worker("jitter,size=0.01,target=weight_gradient")
     worker.engine.execute_batch([NOTICE])
     worker.engine.begin_connection()
     assert list_digests(execute_requests(worker.engine, worker.load_share(0).create_tasks()))
