@@ -67,6 +67,17 @@ def draw_digests(generator, live_ids, hostile_ids):
     }
 
 
+def was_quorum_before_turnover(members, hostile_ids):
+    """Whether `hostile_ids` exceed a third of the highest attendance and of an earlier list."""
+    arrival_counts = [member.first_commit_count for member in members]
+    worker_ids = [member.worker_id for member in members]
+    return 3 * len(hostile_ids) > members[-1].peak_count and any(
+        3 * len(hostile_ids.intersection(worker_ids[:length])) > max(3, length)
+        for length in range(1, len(members) + 1)
+        if arrival_counts[length : length + 1] != [arrival_counts[length - 1]]
+    )
+
+
 def assert_no_damage(vote, hostile_ids):
     decision = vote.decide_claim()
     assert not decision.is_confirmed or vote.digests[vote.claimant_id] == TRUE_DIGEST, vote
@@ -88,7 +99,7 @@ def test_hostile_third_of_up_to_32_workers_neither_forges_nor_strikes(seed):
         honest_ids = set(worker_ids) - hostile_ids
         live_ids = hostile_ids | slow_ids.intersection(worker_ids)
         live_ids |= draw_subset(generator, honest_ids) if generator.random() < 0.7 else set()
-        if live_ids:
+        if live_ids and not was_quorum_before_turnover(members, hostile_ids):
             quorum = create_quorum(
                 members, live_ids, live_ids - slow_ids, generator.choice([0, 20])
             )
@@ -104,6 +115,8 @@ def test_ten_colluders_neither_forge_nor_strike_among_more_than_32_members(seed)
         if len(members := draw_members(generator, 150)) > 32:
             worker_ids = [member.worker_id for member in members]
             hostile_ids = set(generator.choice([worker_ids[:10], worker_ids[-10:]]))
+            if was_quorum_before_turnover(members, hostile_ids):
+                continue
             live_ids = hostile_ids | set(generator.sample(worker_ids, generator.randint(0, 12)))
             quorum = create_quorum(members, live_ids, live_ids)
             digests = draw_digests(generator, live_ids, hostile_ids)
@@ -123,8 +136,54 @@ def test_minority_of_the_live_voters_neither_strikes_nor_overrules(seed):
         for vote in iterate_votes(
             generator, quorum, draw_digests(generator, live_ids, hostile_ids)
         ):
-            if TRUE_DIGEST in vote.digests.values():
+            if len(hostile_ids) <= 10 or TRUE_DIGEST in vote.digests.values():
                 assert_no_damage(vote, hostile_ids)
+
+
+def test_slow_majority_stops_a_forgery_of_the_initial_members():
+    for colluder_count in range(2, 11):
+        members = create_initial_members(colluder_ids := set(range(colluder_count)), 0)
+        quorum = create_quorum(members, set(range(2 * colluder_count)), colluder_ids)
+        vote = Vote(0, dict.fromkeys(colluder_ids, FORGED_DIGEST), 10, quorum)
+        assert not vote.decide_claim().is_confirmed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live majority overrules a digest")
+def test_one_honest_voter_of_three_stops_a_forgery():
+    quorum = create_quorum(create_initial_members(range(3), 0), {0, 1, 2}, {0, 1, 2})
+    digests = {0: FORGED_DIGEST, 1: FORGED_DIGEST, 2: TRUE_DIGEST}
+    assert_no_damage(Vote(0, digests, 10, quorum), {0, 1})
+
+
+def test_newcomer_that_connects_during_an_attempt_has_no_vote():
+    members = create_initial_members(range(5), 0)
+    quorum = select_quorum(members, set(range(6)), {0, 1}, {0, 1}, CONFIG)
+    assert quorum.can_confirm({0, 1}) and not quorum.can_confirm({0, 5})
+
+
+def test_initial_members_commit_and_strike_after_any_turnover_of_visitors():
+    """The initial members exceed a third of the highest attendance."""
+    generator = random.Random(0)
+    for _ in range(CASE_COUNT // 4):
+        initial_ids = set(range(next_id := generator.randint(2, 10)))
+        members = create_initial_members(initial_ids, 0)
+        for commit_count in range(1, generator.randint(2, 12)):
+            visitor_count = generator.randint(1, 2 * len(initial_ids) - 1)
+            live_ids = initial_ids | set(range(next_id, next_id := next_id + visitor_count))
+            members = record_attendance(members, live_ids, live_ids, commit_count)
+        assert create_quorum(members, initial_ids, initial_ids).can_confirm(initial_ids)
+        live_ids = initial_ids | {next_id}
+        digests = {next_id: FORGED_DIGEST} | dict.fromkeys(initial_ids, TRUE_DIGEST)
+        vote = Vote(next_id, digests, 10, create_quorum(members, live_ids, live_ids))
+        assert vote.decide_claim() == (False, {next_id}), vote
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="honest initial members act alike")
+def test_hostile_initial_members_are_no_quorum_after_single_visitors():
+    members = create_initial_members(range(2), 0)
+    for worker_id in range(2, 6):
+        members = record_attendance(members, {0, 1, worker_id}, {0, 1, worker_id}, worker_id)
+    assert not create_quorum(members, {0, 1}, {0, 1}).can_confirm({0, 1})
 
 
 def test_vote_of_up_to_11_live_voters_asks_all_of_them():

@@ -2,8 +2,8 @@
 
 At most a third of the members are hostile, so more than a third are a quorum. After a crowd has
 left, too few are live for that. A quorum of an earlier list of the members then suffices too, if it
-has `SAFE_QUORUM_SIZE` of them. Every worker's digest counts in either case. See journal/voters.md
-and journal/one-honest-voter.md.
+has `SAFE_QUORUM_SIZE` of them or exceeds a third of the highest attendance. Every voter's digest
+counts in either case. See journal/voters.md and journal/one-honest-voter.md.
 """
 
 import math
@@ -89,9 +89,11 @@ class Quorum(NamedTuple):
 
     def describe_shortage(self, worker_ids: Iterable[int], state: str) -> str:
         """Return the cause of a stall in which only `worker_ids` are in `state`."""
+        vote_count = self.count_votes(worker_ids)
+        min_count = self.required_count if vote_count < self.required_count else self.majority_count
         return (
-            f"too few workers to check each other: {self.count_votes(worker_ids)} of "
-            f"{self.member_count} members {state}, and a step needs {self.required_count}. Restart "
+            f"too few workers to check each other: {vote_count} of "
+            f"{self.member_count} members {state}, and a step needs {min_count}. Restart "
             "or add workers, or run a trusted worker. Only if you trust the remaining ones, evict "
             "the departed members or lower verification.min_live_workers"
         )
@@ -116,12 +118,15 @@ def select_quorum(
     member_ids = {member.worker_id for member in members}
     # Turnover and slow newcomers add voters without raising the attendance. They raise the quorum
     # only to `SAFE_QUORUM_SIZE`, or every long run would stall.
-    voter_count = len(member_ids & assigned_ids | live_ids)
-    member_count = max(count_members(members), min(voter_count, MAX_SAFE_MEMBER_COUNT))
+    # A newcomer that connects during the attempt has not raised the quorum, so it has no vote.
+    voter_ids = frozenset(member_ids & assigned_ids | live_ids)
+    member_count = max(count_members(members), min(len(voter_ids), MAX_SAFE_MEMBER_COUNT))
     full = compute_quorum(member_count, len(connected_ids), config)._replace(
-        voter_ids=frozenset(assigned_ids), live_count=len(live_ids)
+        voter_ids=voter_ids, live_count=len(live_ids)
     )
-    return _add_earlier_lists(full, members, member_ids - assigned_ids, live_ids, config)
+    attendance_size = _compute_size(max(count_members(members), len(connected_ids)))
+    moved_ids = member_ids - assigned_ids
+    return _add_earlier_lists(full, members, moved_ids, live_ids, attendance_size, config)
 
 
 def _add_earlier_lists(
@@ -129,12 +134,14 @@ def _add_earlier_lists(
     members: Sequence[Member],
     moved_ids: Set[int],
     live_ids: Set[int],
+    attendance_size: int,
     config: VerificationConfig,
 ) -> Quorum:
     """Return `full` itself, unless a hostile tenth of the members could block it.
 
     `moved_ids` were drawn at random. If too few members remain for `full`, they are a list too.
     So are all voters together, if workers that still download the weights have raised `full.size`.
+    `attendance_size` exceeds a third of the highest attendance, which turnover does not raise.
     """
     honest_count = len(live_ids) - math.ceil(full.member_count / 10)
     if honest_count >= full.size:
@@ -144,6 +151,11 @@ def _add_earlier_lists(
     lists = [
         EarlierList(frozenset(live_ids), max(size, min_count), listed_ids, size)
         for listed_ids, size in _iterate_lists(members, full.size)
+        if len(listed_ids & live_ids) >= size
+    ]
+    lists += [
+        EarlierList(frozenset(live_ids), max(size, min_count, attendance_size), listed_ids, size)
+        for listed_ids, size in _iterate_prefixes(members)
         if len(listed_ids & live_ids) >= size
     ]
     remaining_ids = frozenset(member.worker_id for member in members) - moved_ids
@@ -183,6 +195,16 @@ def _iterate_lists(
         if added_ids := {item.worker_id for item in later if item.own_peak_count <= count}:
             size = max(SAFE_QUORUM_SIZE, _compute_size(count + len(added_ids)))
             yield listed_ids | added_ids, size
+
+
+def _iterate_prefixes(members: Sequence[Member]) -> Iterator[tuple[frozenset[int], int]]:
+    """Yield the worker IDs and the quorum of the members before each later arrival.
+
+    See journal/visitors-raise-the-quorum.md.
+    """
+    for length in range(1, min(len(members), MAX_SAFE_MEMBER_COUNT)):
+        if members[length].first_commit_count != members[length - 1].first_commit_count:
+            yield frozenset(item.worker_id for item in members[:length]), _compute_size(length)
 
 
 def _compute_size(worker_count: int) -> int:

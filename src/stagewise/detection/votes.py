@@ -77,7 +77,10 @@ class Vote(NamedTuple):
             is_contested = self.is_disputed or self.is_violation
             return Decision(self._is_repeated_on_trust and not is_contested)
         if not self.is_disputed:
-            return Decision(quorum.can_confirm(digests) or self.count_missing_digests() <= 0)
+            # Without the majority, fast colluders would commit before a slower voter is asked.
+            has_majority = sum(map(quorum.is_voter, digests)) >= quorum.majority_count
+            has_quorum = has_majority and quorum.can_confirm(digests)
+            return Decision(has_quorum or self.count_missing_digests() <= 0)
         claim = digests.get(self.claimant_id)
         supporter_ids = {key for key, item in digests.items() if item == claim}
         opponent_ids = digests.keys() - supporter_ids
