@@ -98,7 +98,9 @@ class Leader:
         self.drained_names: Counter[str] = Counter()
         """The verifiers whose stages move away, each with the number of requests for that."""
         self._refusal: Stall | None = None
-        self._registry = WorkerRegistry(ledger, host.random, self._list_stage_reports)
+        self._registry = WorkerRegistry(
+            ledger, host.random, self._list_stage_reports, host.get_unix_time
+        )
         self._refusal_count = 0
         self._retry_time = 0.0
         self._attempt_end_time = asyncio.get_running_loop().time()

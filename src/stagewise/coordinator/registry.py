@@ -41,7 +41,9 @@ class WorkerRegistry:
         ledger: Ledger,
         generator: random.Random,
         list_stage_reports: Callable[[], list[StageReport | None]],
+        get_unix_time: Callable[[], float],
     ) -> None:
+        self._get_unix_time = get_unix_time
         self._ledger = ledger
         self._generator = generator
         self._list_stage_reports = list_stage_reports
@@ -101,7 +103,8 @@ class WorkerRegistry:
         state = self._ledger.state
         if state.is_paused or state.committed_step_count >= config.training.step_count:
             return ()
-        start_count = 0 if state.attempt_count else compute_start_count(config, state)
+        unix_time = self._get_unix_time()
+        start_count = 0 if state.attempt_count else compute_start_count(config, state, unix_time)
         min_count = max(config.verification.min_worker_count, start_count)
         reports = self._list_stage_reports()
         return plan_moves(state, reports, self._census, min_count, self._generator)

@@ -214,6 +214,8 @@ class InvitationBatch(Record, frozen=True):
     """In the output of `stagewise invite`, which can span several records."""
     ticket_key: bytes = b""
     """The public key of the tickets, or empty for those of releases up to 0.5.0."""
+    stage_index: int | None = None
+    """The stage that the invitations name. Releases up to 0.6.0 did not record it."""
 
 
 class Enrolment(Record, frozen=True):

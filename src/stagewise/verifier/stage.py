@@ -232,7 +232,7 @@ class Stage:
         evicted_count = sum(
             ledger.workers[key].stage_index == stage_index for key in ledger.evictions
         )
-        return compute_start_count(self._config, ledger) - evicted_count
+        return compute_start_count(self._config, ledger, self._host.get_unix_time()) - evicted_count
 
     def _compute_audit_timeout(self) -> float:
         return self._config.scheduling.task_timeout_seconds + self.workers.pool.flow_seconds

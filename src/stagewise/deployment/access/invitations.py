@@ -68,6 +68,7 @@ class _BatchFile(msgspec.Struct, frozen=True):
     invitation_ids: list[str]
     expiry_unix_time: int | None = None
     ticket_key: bytes = b""
+    stage_index: int | None = None
     format_version: Literal[1] = 1
 
 
@@ -121,7 +122,8 @@ def issue_invitations(
     invitation_ids = list(iterate_id_chain(secrets.token_hex(ID_BYTES), count))
     path = run_directory.invitations_directory / f"{invitation_ids[0]}.json"
     ticket_key = authority.ticket_keys.public_key
-    write_json(path, _BatchFile(unix_time, label, invitation_ids, expiry_time, ticket_key))
+    content = _BatchFile(unix_time, label, invitation_ids, expiry_time, ticket_key, stage_index)
+    write_json(path, content)
     try:
         _append_batches(run_directory, None)
     except (DeploymentError, RunEndedError) as error:
@@ -161,6 +163,7 @@ def copy_invitation_batches(
             list(batch.invitation_ids),
             batch.expiry_unix_time,
             batch.ticket_key,
+            batch.stage_index,
         )
         write_json(output.invitations_directory / f"{batch.invitation_ids[0]}.json", content)
 
@@ -325,6 +328,7 @@ def _read_unrecorded_batches(
                 stored.expiry_unix_time,
                 1 + index * MAX_RECORD_ID_COUNT,
                 stored.ticket_key,
+                stored.stage_index,
             )
             for index, group in enumerate(split_invitation_ids(stored.invitation_ids))
             if group[0] not in ledger.invitation_batches
