@@ -276,7 +276,6 @@ def test_p4_gross_attackers_are_evicted_in_time_with_eight_steps_in_flight():
     assert max(counts) <= 20 and statistics.median(counts) <= 11
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is 9 with the default auditors")
 def test_p4_median_is_eight_attempts_with_eight_steps_in_flight():
     assert statistics.median(count_attempts_with_eight_steps_in_flight()) <= 8
 
