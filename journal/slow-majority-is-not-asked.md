@@ -4,7 +4,8 @@
 
 **Cause.** A quorum confirmed an undisputed claim, and two of five are one. The vote thus ended before the draw reached its last tier, the only one with slow workers.
 
-**Fix.** An undisputed claim that lacks some of its auditors needs a majority of the live voters too.
+**Fix.** A vote that lacks some of its auditors asks every live voter until a majority has answered.
+The first version also refused the claim without that majority. Three withholding workers of five then stalled the two honest ones (`test_stage_with_only_attackers_commits_nothing`), so a quorum still suffices once all have been asked.
 
 **Cost.** If half of a small stage's live workers are slow, each step waits for one of them. The fast half sends the same messages as two colluders, so no rule can exempt it.
 
@@ -12,4 +13,4 @@
 To wait for every live voter lets one slow worker set the pace: one in ten took over a fifth of the goodput ([one-honest-voter](one-honest-voter.md)).
 A slow newcomer is no member, so it stops counting while it is absent or overdue.
 
-**Test:** `test_slow_majority_stops_a_forgery_of_the_initial_members`.
+**Test:** `test_slow_majority_is_asked_about_a_claim_of_the_initial_members`.

@@ -89,11 +89,9 @@ class Quorum(NamedTuple):
 
     def describe_shortage(self, worker_ids: Iterable[int], state: str) -> str:
         """Return the cause of a stall in which only `worker_ids` are in `state`."""
-        vote_count = self.count_votes(worker_ids)
-        min_count = self.required_count if vote_count < self.required_count else self.majority_count
         return (
-            f"too few workers to check each other: {vote_count} of "
-            f"{self.member_count} members {state}, and a step needs {min_count}. Restart "
+            f"too few workers to check each other: {self.count_votes(worker_ids)} of "
+            f"{self.member_count} members {state}, and a step needs {self.required_count}. Restart "
             "or add workers, or run a trusted worker. Only if you trust the remaining ones, evict "
             "the departed members or lower verification.min_live_workers"
         )

@@ -71,16 +71,22 @@ class Vote(NamedTuple):
             self.quorum.majority_count - self._count_senders(digest),
         )
 
+    def can_omit_slow_voters(self) -> bool:
+        """Below a majority, every live voter is asked, or fast colluders would commit alone.
+
+        Those that then stay silent prevent no confirmation by a quorum.
+        """
+        voter_count = sum(map(self.quorum.is_voter, self.digests))
+        is_sufficient = self.quorum.trusted_ids or voter_count >= self.quorum.majority_count
+        return bool(is_sufficient or self.is_disputed) and self.decide_claim().is_decided
+
     def decide_claim(self) -> Decision:
         quorum, digests = self.quorum, self.digests
         if quorum.trusted_ids:
             is_contested = self.is_disputed or self.is_violation
             return Decision(self._is_repeated_on_trust and not is_contested)
         if not self.is_disputed:
-            # Without the majority, fast colluders would commit before a slower voter is asked.
-            has_majority = sum(map(quorum.is_voter, digests)) >= quorum.majority_count
-            has_quorum = has_majority and quorum.can_confirm(digests)
-            return Decision(has_quorum or self.count_missing_digests() <= 0)
+            return Decision(quorum.can_confirm(digests) or self.count_missing_digests() <= 0)
         claim = digests.get(self.claimant_id)
         supporter_ids = {key for key, item in digests.items() if item == claim}
         opponent_ids = digests.keys() - supporter_ids

@@ -197,7 +197,7 @@ class _Audit:
         if not count:
             return []
         quorum, pending_count = vote.quorum, self._count_pending(claim)
-        is_last_resort = not (pending_count or vote.decide_claim().is_decided)
+        is_last_resort = not (pending_count or vote.can_omit_slow_voters())
         need = Need.LAST_RESORT if is_last_resort else Need.REQUIRED
         if not vote.is_disputed:
             lacking_count = quorum.decisive_count - len(vote.digests)
