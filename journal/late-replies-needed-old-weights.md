@@ -6,8 +6,9 @@
 
 **Cause.** A late reply was audited anew, and by then no peer had the weights. Late input gradients were ignored.
 
-**Fix.** A peer has repeated the task, and its auditors' digests decide the late reply too, in both directions. Such a repetition is audited at any `audit_fraction`.
+**Fix.** A peer has repeated the task, and its auditors' digests decide the late reply too, in both directions. Such a repetition is audited at any `audit_fraction`,
+by a majority of the live voters: with only the routine 10, a model tester's late zeros got no strike in a stage of 24.
 
-**Cost.** Those audits, below a fraction of 1. A late upload still has no verdict, because peers redo it with other seeds.
+**Cost.** Those audits. A late upload still has no verdict, because peers redo it with other seeds.
 
 **Test.** `test_p4_worker_that_sends_late_zeros_is_evicted_in_time[late_first_strike]`.

@@ -25,7 +25,9 @@ Each of these rules closes a way to evict an honest worker:
 - Only a majority of the live voters, and at least two, make a strike final. A violation also wins a tie or a pair, and a neighbour can cause one.
 - A claimant that contradicts itself gets an ordinary strike, unless a quorum shows which digest is wrong: audits are not tested.
 - An upload after a takeover is exempt. The worker would test it against hand-offs that the verifier never saw.
-- Bytes that contradict their digest count only if the claimant sent all of them. Every worker now hashes its stored upload before the last part, since one flipped scale can be gross.
+- A bit can flip between the test and the socket. We first thought that window negligible, and a model tester evicted an honest worker with one such bit in a loss, and one in an upload's scale offset.
+  A hand-off must now be gross in its even and in its odd tokens, and a compressed frame has a checksum, so that one flip cannot reach both. An upload must have the digest of the tested bytes.
+  So gross bytes with a true digest, which evicted at first, need three strikes again.
 - No exemption depends on the worker's copy of the weights, and a fit without a signal fires on the worker but not on the verifier. A dead device alters that copy too.
 
 The reference back end takes 7 times as long, so a repetition can make a worker late. Its peer would then repeat the same unusual microbatch, and be late in turn.
@@ -36,7 +38,7 @@ The vote on a worker's first wrong result used to end those on its others. They 
 
 ## Measurements
 
-Each is one run, on shared cores. The harness runs have 3 stages of 6 workers, 24 microbatches and the `small` shape (`benchmarks/detection/gross_results.py`).
+Each is one run, on shared cores, before the rule on even and odd tokens, which can only lower the attacks found. The harness runs have 3 stages of 6 workers, 24 microbatches and the `small` shape (`benchmarks/detection/gross_results.py`).
 
 **Attacks.** Seven attacks on eight targets began at step 20, and each attacker was honest from its first strike on. 52 of 56 left in the attempt of their first result.
 The others were a doubled loss, a doubled input gradient at the last stage, and two repeated uploads of a middle stage. They need three strikes, as before.
@@ -82,7 +84,7 @@ The last fault also passes the repetitions after a strike, so three strikes coul
 | Upload of two microbatches | 0.64 | 0.10 | |
 
 At the `small` shape a hand-off takes 0.3 ms and an upload 1.7 ms. Audits, which are ten times the work, are not tested. A request grows by 26 bytes.
-The verifier measures 8 microbatches in each attempt, and copies the channels once more. The worker's hash of its stored upload was not timed.
+The verifier measures 8 microbatches in each attempt, and copies the channels once more.
 
 ## Rejected, and wrong guesses
 
@@ -103,8 +105,9 @@ The verifier measures 8 microbatches in each attempt, and copies the channels on
 - These get ordinary strikes: a doubled result where honest sizes vary as much, an upload from a few steps ago whose slope is near 1, a hand-off before a restarted verifier has 8 samples,
   anything but zeros and non-finite values in a probe, a task that replaces a late one, a late upload, and an upload beside a wrong hand-off of the same share.
   Next: store the samples with the baselines, learn limits for probes, and normalize the last stage's gradient by its losses.
-- A fault that gives the same gross bits on both back ends, and spares the self-test, evicts at once. So does a change of host memory between the test and the socket, or of an operand before both computations.
-  A digest of each operand in the request would close the last.
+- A fault that gives the same gross bits on both back ends, and spares the self-test, evicts at once. So can a change of an operand before both computations, and a later flipped bit in a result that is honestly gross.
+  Comparing the payload with the quorum's own bytes would close the last two, and the case of the true digest. That is the next step.
+- A model tester found three more ways out: corrupt only the channels from 128 on, withhold the last part of an outvoted upload, or send a whole upload late, which gives no strike at all.
 - A neighbour that crafts operands within the limits can cause repetitions, until its own third strike. A late upload is not excused.
 - Attackers that are a majority of a stage's live voters evict an honest worker for one unusual result, and not in five attempts.
 - Stages of two, or of three with one worker absent, are unchanged: one opponent proves nothing, and a neighbour can make an honest result gross.

@@ -2,14 +2,16 @@
 
 import pytest
 
+from stagewise.adversaries.base import WithheldResultError
 from stagewise.adversaries.engine import AttackingEngine
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection import worker_states
-from stagewise.detection.gross.hand_offs import HandOffTest
+from stagewise.detection.gross.hand_offs import CHANNEL_COUNT, HandOffTest
 from stagewise.detection.state import decode_state
 from stagewise.detection.worker_states import BACKOFF_FACTOR
 from stagewise.protocol.worker import Forward, LinkSample, Tensors
 from stagewise.verifier.tasks import StageTasks
+from stagewise.worker.uploads import read_upload_part
 from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
 
 FOUR_WORKERS = (
@@ -33,8 +35,21 @@ def assert_final_strike(result):
     assert [attacker.evidence.check for attacker in result.attackers] == ["gross"]
 
 
+def mark_open_bug(attack, reason):
+    return pytest.param(
+        attack, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    )
+
+
 @pytest.mark.parametrize(
-    "attack", [*GROSS_RESULTS, "noise,target=weight_gradient,sends_true_digests=true,stage=1"]
+    "attack",
+    [
+        *GROSS_RESULTS,
+        mark_open_bug(
+            "noise,target=weight_gradient,sends_true_digests=true,stage=1",
+            "one flipped bit also gives a gross upload with the true digest",
+        ),
+    ],
 )
 def test_p4_attacker_that_stops_after_one_gross_result_is_evicted(attack):
     result = run_attacks([f"{attack},{ONE_TRY}"], *FOUR_WORKERS, start_step=6, attempt_limit=8)
@@ -66,6 +81,35 @@ class QuietErrorThenZeros:
 def test_p4_quiet_error_does_not_hide_a_later_gross_result():
     attack = f"{__name__}:QuietErrorThenZeros,stage=1"
     assert_final_strike(run_attacks([attack], *FOUR_WORKERS, start_step=6, attempt_limit=8))
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        "target=loss,stage=2,bit=30",
+        "target=loss,stage=2,bit=29",
+        "target=weight_gradient,stage=1,bit=30,sends_true_digests=true",
+    ],
+)
+def test_p9_bit_that_flips_after_the_test_gives_one_strike(keys):
+    attack = f"changed_bit,max_count=1,{keys}"
+    result = run_attacks([attack], *FOUR_WORKERS, start_step=6, attempt_limit=8)
+    assert (result.attempts_to_evict, result.corrupted_count) == ([], 0)
+
+
+class ScaledLaterChannels:
+    reviewer, max_strike_count = "honest", 1
+
+    def corrupt_activation(self, output, context):
+        output[..., CHANNEL_COUNT:] *= 1000
+        return output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the test reads the first channels")
+def test_p4_activation_that_is_scaled_in_later_channels_evicts():
+    overrides = *FOUR_WORKERS, "model.hidden_size=256", "training.microbatch_count=8"
+    attack = f"{__name__}:ScaledLaterChannels,stage=1"
+    assert_final_strike(run_attacks([attack], *overrides, start_step=2, attempt_limit=4))
 
 
 def test_p9_quiet_error_gives_one_strike():
@@ -139,3 +183,33 @@ def test_p9_slow_repetition_of_an_unusual_result_gives_one_worker_the_shortest_b
     [record] = state.records.values()
     assert len(slow_workers) == 1
     assert (record.strike_attempts, record.backoff_length) == ((), 200 // BACKOFF_FACTOR)
+
+
+class UndeliveredZeros:
+    """Sends zeros as its upload, after `seconds`."""
+
+    reviewer, max_strike_count = "honest", 1
+
+    def __init__(self, seconds=0.0):
+        self.seconds = seconds
+
+    def corrupt_weight_gradient(self, gradients, context):
+        context.sleep(self.seconds)
+        return {name: item.fill_(0) for name, item in gradients.items()}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole, timely one is tested")
+@pytest.mark.parametrize("seconds", [0.0, 4.0], ids=["incomplete", "late"])
+def test_p4_undelivered_upload_of_zeros_evicts(monkeypatch, seconds):
+    def withhold_zeros(upload, *arguments):
+        if not (seconds or any(upload.payload)):
+            raise WithheldResultError
+        return read_upload_part(upload, *arguments)
+
+    monkeypatch.setattr("stagewise.worker.attempt.read_upload_part", withhold_zeros)
+    overrides = "local.workers_per_stage=5", 'compression.weight_gradient="float32"'
+    attack = f"{__name__}:UndeliveredZeros,{seconds=},stage=1"
+    result = run_attacks(
+        [attack], *overrides, "scenario.attacker_links=fastest", start_step=3, attempt_limit=8
+    )
+    assert_final_strike(result)

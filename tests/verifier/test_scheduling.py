@@ -19,7 +19,7 @@ from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.selection import FAIRNESS_PERIOD_ATTEMPTS
 from stagewise.verifier.stage import Stage
 from stagewise.worker.engine import Engine
-from tests.testing.harness_runs import observe_probes
+from tests.testing.harness_runs import disable_final_strikes, observe_probes
 
 SMALL_RUN = [
     *("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16"),
@@ -122,7 +122,8 @@ def test_reloading_a_stage_gives_its_workers_no_failure(monkeypatch):
 
 
 @pytest.mark.parametrize("attack", ["noise", "non_finite"])
-def test_suspect_that_is_the_only_auditor_cannot_feign_a_divergence(attack):
+def test_suspect_that_is_the_only_auditor_cannot_feign_a_divergence(monkeypatch, attack):
+    disable_final_strikes(monkeypatch)
     with create_harness(3) as harness:
         harness.add_attacks([f"{attack},stage=1,target=input_gradient"])
         harness.run_steps(1)

@@ -51,16 +51,6 @@ def test_p9_unusual_result_of_a_wrong_kernel_is_withheld():
         worker.engine.execute_batch([replace(forward, limits=create_unreachable_limits())])
 
 
-def test_p9_upload_that_has_changed_in_memory_is_not_completed():
-    worker = Worker(1)
-    *tasks, upload = (share := worker.load_share(0)).create_tasks()
-    execute_requests(worker.engine, [*tasks, replace(upload, max_size=8)])
-    uploads, seed = worker.engine._attempts[share.attempt]._uploads, share.upload_format.seed
-    uploads[seed] = replace(uploads[seed], payload=memoryview(bytes(len(uploads[seed].payload))))
-    with pytest.raises(DeviceFaultError, match="differs from its digest"):
-        worker.engine.execute_batch([FetchUpload(share.attempt, seed, 8, 2**30)])
-
-
 def test_audited_upload_is_kept_from_its_first_part_to_its_last():
     uploads, attempt = AuditedUploads(max_size=4), AttemptId(1, 0, 0)
 

@@ -15,9 +15,10 @@ from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.codecs.hand_off_kernels import add_predicted_levels
 
 COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters(
-    strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7
+    strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7, write_checksum=1
 )
-"""Matches in residuals are accidents that cost time and bytes, so these find as few as possible."""
+"""Matches in residuals are accidents that cost time and bytes, so these find as few as possible.
+Without the checksum, one flipped bit of a frame could decode to a gross result."""
 MAX_STREAM_OVERHEAD_BYTES = 64
 
 

@@ -6,7 +6,6 @@ See journal/shared-uploads.md.
 """
 
 import asyncio
-import dataclasses
 import mmap
 
 from stagewise.detection.worker_states import Origin
@@ -45,8 +44,6 @@ class UploadTransfer:
         self.expects_auditors = False
         """While it is set, the transfer outlasts a failure of `source`."""
         self.has_source_failed = False
-        self.forged_claim: UploadClaim | None = None
-        """A copy of `claim` with the received bytes, if all are the claimant's and wrong."""
 
     def add_auditor(self, link: WorkerLink) -> None:
         self._auditors.append(link)
@@ -84,10 +81,6 @@ class UploadTransfer:
             if all(worker_id == self._source.worker_id for worker_id, _ in self._received):
                 self._add_strike(self._source.worker_id)
                 self.has_source_failed = True
-                if self._source.worker_id == claim.worker_id:
-                    self.forged_claim = dataclasses.replace(
-                        claim, payload=self._payload, refutation=WRONG_DIGEST_DETAIL
-                    )
             return False
         claim.payload, self._payload, self._received = self._payload, memoryview(b""), []
         if 0 < start < self._size and not self.has_source_failed:

@@ -41,7 +41,7 @@ class Claim:
     is_confirmed: bool | None = field(default=None, kw_only=True)
     """The verdict of its last audit."""
     refutation: str | None = field(default=None, kw_only=True)
-    """The detail of the strike, if a quorum has outvoted it or its bytes have another digest."""
+    """The detail of the strike, if a quorum has outvoted it."""
 
     @property
     def is_violation(self) -> bool:

@@ -200,7 +200,7 @@ class Engine:
                 return self._audited_uploads.fetch_upload(request, self._strike_count > 0)
             case FetchUpload():
                 attempt = self._get_attempt(request.attempt)
-                return attempt.fetch_upload(request, self._tests_results)
+                return attempt.fetch_upload(request, self._strike_count > 0)
             case Audit():
                 return self._run_audit(request)
             case DeltaPart():

@@ -8,7 +8,7 @@ import numpy as np
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.channels import copy_weight_channels, decode_channels
-from stagewise.detection.gross.limits import Feature, find_excesses
+from stagewise.detection.gross.limits import Feature, find_excesses, find_unusual_results
 from stagewise.model.labels import get_token_ids, mark_counted
 from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME
 from stagewise.model.passes import FlatWeights
@@ -62,8 +62,34 @@ class HandOffTest:
             is_gross |= find_excesses(features, limits, tolerance)
         return np.flatnonzero(is_gross).tolist()
 
+    def is_gross_throughout(
+        self, operands: Operands, result: bytes, limits: bytes | None, tolerance: float
+    ) -> bool:
+        """Return whether one result is gross, in its even tokens and in its odd ones too.
+
+        A bit that flips after the worker's test changes one token.
+        """
+        if not self.find_gross_results(operands, [result], limits, tolerance):
+            return False
+        if not result:
+            return True
+        codec = self._codecs.output if operands.output_gradients is None else self._codecs.hand_off
+        [values] = codec.decode([result]).numpy()
+
+        def is_part_gross(tokens: slice) -> bool:
+            if not (values[tokens].any() and np.isfinite(values[tokens]).all()):
+                return bool(values[tokens].size)
+            if not limits:
+                return False
+            features = self.measure_features(operands, [result], tokens)
+            return bool(find_unusual_results(features, limits, tolerance)[0])
+
+        return all(is_part_gross(slice(start, None, 2)) for start in range(2))
+
     @np.errstate(all="ignore")
-    def measure_features(self, operands: Operands, results: Sequence[bytes]) -> np.ndarray:
+    def measure_features(
+        self, operands: Operands, results: Sequence[bytes], tokens: slice = slice(None)
+    ) -> np.ndarray:
         """Return [batch, Feature]. No result may be empty."""
         layout, features = self._layout, np.zeros((len(results), len(Feature)))
         if layout.is_first:
@@ -83,10 +109,11 @@ class HandOffTest:
         if is_loss:
             negated_logits = np.vecdot(references, inputs) / np.sqrt(_compute_energies(inputs))
             references = negated_logits[..., None]
-            outputs = self._codecs.decode_outputs(results).double().numpy()[..., None]
+            outputs = self._codecs.decode_outputs(results).double().numpy()[:, tokens, None]
             features[:, Feature.SIZE] = np.log(np.abs(outputs).mean((1, 2)) + MIN_ENERGY)
         else:
-            outputs = self._decode_channels(results)
+            outputs = self._decode_channels(results)[:, tokens]
+        references = references[:, tokens]
         features[:, Feature.VARIATION] = _measure_variations(outputs)
         # A faulty device can alter the tables too, so no exemption and no size depends on them.
         if has_tables := layout.is_first or layout.is_last:

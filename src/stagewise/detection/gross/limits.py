@@ -56,10 +56,21 @@ def find_excesses(features: np.ndarray, limits: bytes, tolerance: float) -> np.n
 
     Unusual operands exempt a row, so that a neighbour's corruption causes few repetitions.
     """
+    has_usual_operands = (
+        _measure_distances(features, limits)[:, OPERAND_COLUMNS] <= -tolerance
+    ).all(1)
+    is_excess: np.ndarray = has_usual_operands & find_unusual_results(features, limits, tolerance)
+    return is_excess
+
+
+def find_unusual_results(features: np.ndarray, limits: bytes, tolerance: float) -> np.ndarray:
+    is_within = _measure_distances(features, limits)[:, RESULT_COLUMNS] <= tolerance
+    return np.asarray(~is_within.all(1))
+
+
+def _measure_distances(features: np.ndarray, limits: bytes) -> np.ndarray:
     lower, upper = np.frombuffer(limits, LIMIT_TYPE).astype(np.float64).reshape(2, -1)
-    distances = np.maximum(lower - features, features - upper)
-    has_usual_operands = (distances[:, OPERAND_COLUMNS] <= -tolerance).all(1)
-    return has_usual_operands & ~(distances[:, RESULT_COLUMNS] <= tolerance).all(1)
+    return np.asarray(np.maximum(lower - features, features - upper))
 
 
 class FeatureSamples:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.audits.audit import start_audit
 from stagewise.verifier.audits.auditors import Auditors
-from stagewise.verifier.audits.gross_results import fetch_upload, sample_features
+from stagewise.verifier.audits.gross_results import sample_features
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.upload_transfer import UploadTransfer
 from stagewise.verifier.work_items import UploadClaim
@@ -43,6 +43,9 @@ class ShareCheck:
             or inspection.inspector.needs_loss_audits()
         )
         self._auditor_count = auditors.count_routine_auditors() if is_sampled else 0
+        if any(work.may_have_late_reply for work in upload.share):
+            # Their digests must suffice for a strike, after the weights are gone.
+            self._auditor_count = max(self._auditor_count, auditors.quorum.decisive_count)
         self._first_audit = start_audit(auditors, upload.share, self._auditor_count, upload)
 
     async def verify_upload(self) -> Verdict:
@@ -84,7 +87,7 @@ class ShareCheck:
         tasks, pool = self._tasks, self._tasks.pool
         size = pool.upload_sizes[self.upload.upload_format.codec]
         await pool.upload_budget.reserve_bytes(tasks.attempt, size, len(pool.selection.links))
-        return await fetch_upload(tasks, transfer)
+        return await transfer.fetch_payload()
 
     def _add_sender(self, transfer: UploadTransfer, link: WorkerLink) -> None:
         """After a strike, a worker vouches only for a whole upload, whose digest it checks."""
@@ -106,7 +109,7 @@ class ShareCheck:
         for link in sorted(sources, key=lambda link: -link.timing.deadline_speed.uplink):
             if link.is_overdue or link.worker_id in self._auditors.collect_excluded_ids():
                 continue
-            if await fetch_upload(self._tasks, UploadTransfer(self._tasks, link, upload)):
+            if await UploadTransfer(self._tasks, link, upload).fetch_payload():
                 await failed.blame_wrong_parts()
                 return True
         return False

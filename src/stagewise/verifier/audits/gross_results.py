@@ -11,7 +11,7 @@ from stagewise.detection.gross.limits import create_untrained_limits
 from stagewise.detection.gross.uploads import UploadTest
 from stagewise.protocol.payloads import get_content
 from stagewise.protocol.trusted import Direction
-from stagewise.protocol.worker import EMPTY_DIGEST, Operands
+from stagewise.protocol.worker import EMPTY_DIGEST, Operands, compute_digest
 from stagewise.relay.store import RelayError
 from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.verifier.tasks import StageTasks
@@ -65,22 +65,21 @@ async def is_result_gross(
         return False
     await tasks.wait_for_tests()
     with contextlib.suppress(RelayError):
-        arguments = *await _fetch_payloads(tasks, [work], direction), result.limits
-        find_results = tasks.hand_off_test.find_gross_results
-        return bool(await tasks.hand_off_host.run_blocking(find_results, *arguments, tolerance))
+        operands, [payload] = await _fetch_payloads(tasks, [work], direction)
+        arguments, test = (operands, payload, result.limits, tolerance), tasks.hand_off_test
+        if not tolerance:  # This is the worker's own test.
+            find_results = test.find_gross_results
+            return bool(
+                await tasks.hand_off_host.run_blocking(
+                    find_results, operands, [payload], result.limits
+                )
+            )
+        return await tasks.hand_off_host.run_blocking(test.is_gross_throughout, *arguments)
     return False
 
 
-async def fetch_upload(tasks: StageTasks, transfer: UploadTransfer) -> bool:
-    """Return the result of `fetch_payload`. A true digest does not excuse gross bytes."""
-    has_payload = await transfer.fetch_payload()
-    if transfer.forged_claim is not None:
-        examine_upload(tasks, transfer.forged_claim)
-    return has_payload
-
-
 def examine_upload(tasks: StageTasks, upload: UploadClaim) -> None:
-    """Fetch the rest of a refuted upload, and test it. No step waits for that."""
+    """Fetch the rest of an outvoted upload, and test it. No step waits for that."""
     if not upload.is_tested:
         return
     if upload.digest == EMPTY_DIGEST:
@@ -104,9 +103,11 @@ async def _examine_upload(tasks: StageTasks, upload: UploadClaim) -> None:
         return
     size = tasks.codecs.get_gradient_codec(upload.upload_format.codec).payload_size
     if len(upload.payload) < size and not (
-        link and await fetch_upload(tasks, UploadTransfer(tasks, link, upload))
+        link and await UploadTransfer(tasks, link, upload).fetch_payload()
     ):
         return
+    if await tasks.host.run_blocking(compute_digest, upload.payload) != upload.digest:
+        return  # The worker has tested other bytes. One flipped bit can change every scale.
     await tasks.wait_for_tests()
     arguments = operands, (outputs, input_gradients), upload.payload, upload.upload_format
     if await tasks.host.run_blocking(tasks.upload_test.is_gross, *arguments, VERIFIER_TOLERANCE):

@@ -38,5 +38,7 @@ async def audit_late_reply(late: LateReply) -> None:
             result.is_confirmed = True
     unknown.sort(key=lambda work: work not in gross)
     await run_separate_audit(tasks, disputed or unknown[:1], None, 1)
-    if any(work.results[direction].is_confirmed for work in gross):
-        tasks.pool.detector.apply_event(link.worker_id, Outcome.EXCUSE)
+    detector = tasks.pool.detector
+    has_backoff = detector.get_record(link.worker_id).backoff_end > detector.attempt_number
+    if has_backoff and any(work.results[direction].is_confirmed for work in gross):
+        detector.apply_event(link.worker_id, Outcome.EXCUSE)

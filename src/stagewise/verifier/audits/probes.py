@@ -26,7 +26,6 @@ from stagewise.protocol.worker import UploadFormat
 from stagewise.transport.host import Host
 from stagewise.verifier.audits.audit import run_separate_audit
 from stagewise.verifier.audits.auditors import NO_CLAIMANT_ID
-from stagewise.verifier.audits.gross_results import fetch_upload
 from stagewise.verifier.audits.late_replies import audit_late_reply
 from stagewise.verifier.audits.random_operands import draw_operands
 from stagewise.verifier.scheduling.link import WorkerLink
@@ -273,7 +272,7 @@ class Probes:
             tasks.accepts_digests = False  # True digests do not rule out wrong payloads.
             upload = await self._compare_results(tasks, link, probe.payload_reference, attempt)
             if upload and upload.is_confirmed and not upload.is_violation:
-                await fetch_upload(tasks, UploadTransfer(tasks, link, upload))
+                await UploadTransfer(tasks, link, upload).fetch_payload()
 
     async def _compare_results(
         self, tasks: StageTasks, link: WorkerLink, reference: _Reference, attempt: _Attempt
