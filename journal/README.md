@@ -44,6 +44,8 @@ Superseded by [CPU kernels of the exact arithmetic](exact-cpu-kernels.md):
 - [A dispute never expired](disputes-never-expire.md)
 - [Two of four workers could give a strike](two-of-four-give-a-strike.md)
 - [A slow voter was counted as live, and never drawn](slow-voter-is-never-drawn.md)
+- [A slow majority was never asked](slow-majority-is-not-asked.md)
+- [A newcomer voted without raising the quorum](uncounted-voter.md)
 
 Release 0.6.0:
 
@@ -98,6 +100,7 @@ Superseded by [One state machine for workers](worker-states.md):
 
 - [A stage of only attackers committed earlier gradients](earlier-gradients-were-committed.md)
 - [Forgeries with an honest twin (not fixed)](forgeries-with-an-honest-twin.md)
+- [A hostile neighbour escalates an honest stage (open)](neighbour-escalates-an-honest-stage.md)
 
 Release 0.6.0:
 
@@ -135,6 +138,7 @@ Superseded by [Hash audits](hash-audits.md):
 - [A worker could pass one probe repeatedly](passed-probe-was-repeated.md)
 - [The payload test of a probation accepted any upload](payload-test-accepted-any-upload.md)
 - [An oversized or wrongly typed reply gave no strike](refused-reply-gave-no-strike.md)
+- [One gross result evicts](one-gross-result-evicts.md)
 
 Release 0.6.0:
 
@@ -187,6 +191,8 @@ Superseded by [One state machine for workers](worker-states.md):
 - [A stage's first members were a quorum](first-members-are-a-quorum.md)
 - [A new leader moved live workers to balance departed ones](new-leader-counted-past-workers.md)
 - [After turnover, fewer than a third of the members were a quorum](turnover-lowers-the-quorum.md)
+- [Past visitors raised a small stage's quorum above its workers](visitors-raise-the-quorum.md)
+- [The first step waited for invitations that nobody could use](start-count-includes-unusable-invitations.md)
 
 Release 0.6.0:
 
