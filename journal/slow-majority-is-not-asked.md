@@ -14,3 +14,5 @@ To wait for every live voter lets one slow worker set the pace: one in ten took 
 A slow newcomer is no member, so it stops counting while it is absent or overdue.
 
 **Test:** `test_slow_majority_is_asked_about_a_claim_of_the_initial_members`.
+
+Two colluders that overrule one honest voter send the same digests as two honest workers that outvote one attacker. A rule that stops the first lets one worker stall any stage of three.

@@ -20,3 +20,5 @@ The property tests now exempt colluders that exceed a third of both the highest 
 A stage still stalls if its remaining workers are at most a third of its highest attendance, or if all of them are late replacements.
 
 **Test:** `test_initial_members_commit_and_strike_after_any_turnover_of_visitors`.
+
+The same count stalled a stage of 7 that lost all workers: 3 moved in, and raised the quorum to 4 (`tests/simulator/test_rebalancing.py`). Moved workers are drawn at random, so they are a list of their own.

@@ -196,6 +196,12 @@ def test_moved_worker_is_a_member_until_a_newcomer_replaces_it():
         assert stage.select_quorum(live_ids)[:3] == (30, 11, 11)
 
 
+def test_workers_that_move_in_need_only_the_quorum_of_the_attendance():
+    stage = Stage(7)
+    stage.ledger.apply(Rebalance(tuple(WorkerMove(key, 0, b"") for key in range(120, 123))))
+    assert stage.can_commit(range(120, 123)) and not stage.can_commit([7, 120, 121])
+
+
 def test_hostile_third_is_no_quorum_after_moves():
     stage = Stage()
     stage.move_workers(range(12, 30))

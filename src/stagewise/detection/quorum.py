@@ -110,8 +110,12 @@ def select_quorum(
     connected_ids: Set[int],
     live_ids: Set[int],
     config: VerificationConfig,
+    drawn_ids: Set[int] = frozenset(),
 ) -> Quorum:
-    """Return the quorum of `assigned_ids`. The other members have moved to another stage."""
+    """Return the quorum of `assigned_ids`. The other members have moved to another stage.
+
+    `drawn_ids` were moved here at random, so they alone need only the quorum of the attendance.
+    """
     live_ids, connected_ids = live_ids & assigned_ids, connected_ids & assigned_ids
     member_ids = {member.worker_id for member in members}
     # Turnover and slow newcomers add voters without raising the attendance. They raise the quorum
@@ -124,7 +128,10 @@ def select_quorum(
     )
     attendance_size = _compute_size(max(count_members(members), len(connected_ids)))
     moved_ids = member_ids - assigned_ids
-    return _add_earlier_lists(full, members, moved_ids, live_ids, attendance_size, config)
+    short_lists = [*_iterate_prefixes(members), (frozenset(drawn_ids), attendance_size)]
+    return _add_earlier_lists(
+        full, members, moved_ids, live_ids, short_lists, attendance_size, config
+    )
 
 
 def _add_earlier_lists(
@@ -132,6 +139,7 @@ def _add_earlier_lists(
     members: Sequence[Member],
     moved_ids: Set[int],
     live_ids: Set[int],
+    short_lists: Iterable[tuple[frozenset[int], int]],
     attendance_size: int,
     config: VerificationConfig,
 ) -> Quorum:
@@ -139,7 +147,7 @@ def _add_earlier_lists(
 
     `moved_ids` were drawn at random. If too few members remain for `full`, they are a list too.
     So are all voters together, if workers that still download the weights have raised `full.size`.
-    `attendance_size` exceeds a third of the highest attendance, which turnover does not raise.
+    A quorum of one of `short_lists` also needs `attendance_size`, which turnover does not raise.
     """
     honest_count = len(live_ids) - math.ceil(full.member_count / 10)
     if honest_count >= full.size:
@@ -153,7 +161,7 @@ def _add_earlier_lists(
     ]
     lists += [
         EarlierList(frozenset(live_ids), max(size, min_count, attendance_size), listed_ids, size)
-        for listed_ids, size in _iterate_prefixes(members)
+        for listed_ids, size in short_lists
         if len(listed_ids & live_ids) >= size
     ]
     remaining_ids = frozenset(member.worker_id for member in members) - moved_ids
