@@ -4,8 +4,9 @@ import shutil
 
 import pytest
 
+from stagewise.deployment.access.provisioning import provision_bundles
 from stagewise.deployment.backups.restore import _select_members
-from stagewise.deployment.members import MEMBERS_FILE_NAME, store_members
+from stagewise.deployment.members import MEMBERS_FILE_NAME, read_members, store_members
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.storage.files import read_state
@@ -86,6 +87,33 @@ def test_rotation_includes_a_verifier_that_another_copy_has_added(tmp_path, has_
         machines.kill_nodes(*machines.names, "verifier-2")
     invoke_command("rotate-credentials", copy.path)
     assert [copy.get_bundle(name).load_any_credentials().generation for name in NAMES] == [2, 0, 2]
+
+
+def test_init_keeps_a_verifier_that_another_copy_has_added(tmp_path):
+    with Machines(tmp_path, 2) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["stages"][0]["backup"])
+        invoke_command("backup", machines.operator, "-o", backup := tmp_path / "backups/monday")
+        copy = RunDirectory(shutil.copytree(machines.operator, tmp_path / "copy"))
+        add_verifier(machines, "verifier-2")
+        invoke_command("init", machines.operator, "--remove-verifier=verifier-1")
+        invoke_command("configure", machines.operator)
+        invoke_command("rotate-credentials", copy.path)
+        invoke_command("init", copy.path)
+        machines.kill_nodes(*machines.names, "verifier-2")
+    for name in (expected := ["verifier-0", "verifier-2"]):
+        output = tmp_path / f"restored-{name}"
+        assert restore_members(backup, copy.get_bundle(name).path, output) == expected
+    assert list(get_verifier_addresses(copy.read_config().cluster)) == expected
+
+
+def test_provisioning_an_outdated_run_file_keeps_the_confirmed_members(tmp_path):
+    operator = RunDirectory(tmp_path)
+    invoke_command("init", tmp_path, "--preset=tiny", "--coordinator=c:1", "--verifier=a:1,b:1")
+    operator.mark_started()
+    store_members(operator, accepted := ("a:1", "removed", "d:1"))
+    provision_bundles(operator, operator.read_config())
+    assert read_members(operator.get_bundle("verifier-0")) == accepted
 
 
 def test_resume_waits_for_a_member_that_an_outdated_bundle_lacks(tmp_path):

@@ -51,7 +51,7 @@ from stagewise.deployment.exports.checkpoint_metadata import (
     store_checkpoint_metadata,
 )
 from stagewise.deployment.ledger.quorum_read import open_ledger
-from stagewise.deployment.members import read_members
+from stagewise.deployment.members import include_accepted_verifiers, read_members
 from stagewise.deployment.phases.derivation import (
     create_derivation,
     finish_derivation,
@@ -260,6 +260,7 @@ def command(
     verifiers = config.cluster.verifiers
     if added_verifiers:
         verifiers = add_verifiers(resolved, hosts["verifiers"], added_verifiers)
+    verifiers = include_accepted_verifiers(run_directory, verifiers)
     if removed_verifiers:
         members = read_members(run_directory) if run_directory.run_file.exists() else ()
         names = [find_verifier(verifiers, members, item) for item in split_lists(removed_verifiers)]

@@ -48,14 +48,28 @@ def _read_members_file(run_directory: RunDirectory) -> _MembersFile:
     try:
         return msgspec.json.decode(path.read_bytes(), type=_MembersFile)
     except FileNotFoundError:
-        bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
-        source = bundle if bundle.run_file.exists() else run_directory
-        return _MembersFile(source.read_config().cluster.verifiers)
+        return _MembersFile(_read_provisioned_verifiers(run_directory))
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise DeploymentError(
             f"{path} is damaged: {error}. Copy it from a bundle, or delete it to use the verifiers "
             "of the run file."
         ) from error
+
+
+def _read_provisioned_verifiers(run_directory: RunDirectory) -> tuple[str, ...]:
+    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    return (bundle if bundle.run_file.exists() else run_directory).read_config().cluster.verifiers
+
+
+def include_accepted_verifiers(
+    run_directory: RunDirectory, verifiers: tuple[str, ...]
+) -> tuple[str, ...]:
+    """Return `verifiers` with the stored members, if another copy of the directory added any."""
+    if not (run_directory.run_file.exists() and has_confirmed_members(run_directory)):
+        return verifiers
+    members = read_members(run_directory)
+    is_outdated = len(members) > len(_read_provisioned_verifiers(run_directory))
+    return merge_members(verifiers, members) if is_outdated else verifiers
 
 
 def store_members(run_directory: RunDirectory, members: tuple[str, ...]) -> None:
@@ -74,7 +88,9 @@ def preserve_members(run_directory: RunDirectory, requested: ClusterConfig) -> N
     if not run_directory.run_file.exists():
         return
     stored = _read_members_file(run_directory)
-    members = stored.verifiers[: len(requested.verifiers)]  # Only pending ones can go.
+    members = stored.verifiers
+    if len(requested.verifiers) < len(_read_provisioned_verifiers(run_directory)):
+        members = members[: len(requested.verifiers)]  # `init` withdraws only pending ones.
     if members != requested.verifiers or (run_directory.path / MEMBERS_FILE_NAME).exists():
         _write_members(run_directory, msgspec.structs.replace(stored, verifiers=members), requested)
 
