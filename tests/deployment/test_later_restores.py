@@ -73,6 +73,37 @@ def test_key_of_an_evicted_newcomer_stays_banned(machines, command):
     assert process.wait() == 3 and "was evicted" in machines.read_output("worker")
 
 
+def test_restore_and_resume_name_the_worker_of_an_omitted_revocation(machines, tmp_path):
+    operator, backup = machines.operator, tmp_path / "second/backup"
+    worker_id = start_worker(machines, "revoked", invitation := machines.create_invitation())
+    start_worker(machines, "honest", machines.create_invitation())
+    invoke_command("backup", operator, "-o", backup)
+    machines.kill_nodes("revoked", "honest")
+    resume_from_backup(machines, "first")
+    invoke_command("revoke", invitation, operator)
+    machines.kill_nodes()
+    machines.copy_bundles()
+    outputs = [invoke_command("restore", backup, tmp_path / "verifier-0")]
+    machines.start_nodes()
+    outputs.append(invoke_command("resume", operator))
+    for output in outputs:
+        assert f"`stagewise evict {worker_id}`" in output and output.count("stays enrolled") == 1
+    invoke_command("evict", worker_id, operator)
+    assert "stays enrolled" not in invoke_command("resume", operator)
+
+
+def test_copy_of_a_restored_node_replaces_the_wal_of_an_earlier_copy(machines, tmp_path):
+    source, copy = tmp_path / "verifier-0/nodes/verifier-0", tmp_path / "copy"
+    for _ in range(10):
+        invoke_command("pause", machines.operator)
+    machines.kill_nodes()
+    shutil.copytree(source, copy)
+    machines.copy_bundles()
+    invoke_command("restore", tmp_path / "first/backup", tmp_path / "verifier-0")
+    shutil.copytree(source, copy, dirs_exist_ok=True)
+    assert list(read_records(copy)) == list(read_records(source))
+
+
 def test_trial_of_a_deployments_backup_needs_only_its_local_workers(tmp_path):
     config = create_config(stage_count=1)
     provision_run(directory := RunDirectory(tmp_path), config)

@@ -3,7 +3,7 @@
 import click
 
 from stagewise.cli.options import outdated_option, pass_run_directory
-from stagewise.deployment.access.exclusions import repeat_exclusions
+from stagewise.deployment.access.exclusions import list_revocation_warnings, repeat_exclusions
 from stagewise.deployment.access.invitations import record_invitations
 from stagewise.deployment.configuration.run_update import discard_lost_settings
 from stagewise.deployment.control import call_leader, request_leader_state, wait_for_leader
@@ -29,6 +29,8 @@ def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
     eviction_count, revocation_count = repeat_exclusions(run_directory)
     if eviction_count or revocation_count:
         click.echo(f"Repeated evictions: {eviction_count:,}. Revocations: {revocation_count:,}.")
+    for warning in list_revocation_warnings(run_directory, state):
+        click.secho(f"Warning: {warning}", fg="yellow", err=True)
     for name in repeat_additions(run_directory, state):
         click.echo(f"Added {name}, which the restored ledger lacked.")
     for change in discard_lost_settings(run_directory):

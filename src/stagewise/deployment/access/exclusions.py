@@ -6,7 +6,7 @@ and keys.
 
 import contextlib
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from pathlib import Path
 from typing import Literal
 
@@ -86,6 +86,21 @@ def select_applicable_bans(
     return {
         key: item for key, item in exclusions.invitations.items() if item or key not in used_ids
     }
+
+
+def describe_omitted_revocations(
+    state: LedgerState, invitation_ids: set[str], keys: Set[bytes]
+) -> list[str]:
+    """Name the workers of `invitation_ids` that neither `state` nor the evicted `keys` exclude."""
+    return [
+        f"worker {worker.worker_id}, {worker.name!r}, stays enrolled, although its invitation was "
+        "revoked after another restore, where it looked unused. If that was meant to ban the "
+        f"worker, run `stagewise evict {worker.worker_id}`."
+        for worker in state.workers.values()
+        if worker.invitation_id in invitation_ids
+        and worker.public_key not in keys
+        and worker.worker_id not in state.evictions
+    ]
 
 
 def split_invitation_ids(invitation_ids: list[str]) -> list[tuple[str, ...]]:
@@ -227,6 +242,16 @@ def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
     for decision in decisions:
         call_leader(run_directory, EvictWorker(decision.worker_id, decision.evidence.detail), Done)
     return len(decisions), sum(len(item.invitation_ids) for item in revocations)
+
+
+def list_revocation_warnings(run_directory: RunDirectory, state: LedgerState) -> list[str]:
+    """Name each worker of `state` whose stored revocation `repeat_exclusions` omits."""
+    if not state.is_restored:
+        return []
+    stored, _ = _read_stored_exclusions(run_directory)
+    applicable, _ = _read_stored_exclusions(run_directory, state)
+    omitted_ids = stored.invitations.keys() - applicable.invitations
+    return describe_omitted_revocations(state, omitted_ids, stored.evicted_keys)
 
 
 def _read_stored_exclusions(

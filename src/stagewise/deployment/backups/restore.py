@@ -31,6 +31,7 @@ from stagewise.deployment.run_directory import (
 from stagewise.deployment.transfers.blob_transfer import transfer_blobs
 from stagewise.deployment.transfers.object_store import Location
 from stagewise.files import (
+    replace_file,
     sync_directory,
 )
 from stagewise.protocol.records import (
@@ -119,8 +120,10 @@ def restore_backup(
             state, restore, manifest.omitted_steps, exclusions, succession, is_paused, settings
         )
         for name in names:
-            entries = _extend_ledger(backup, state, records)
-            write_ledger(run_directory.get_node_directory(name), entries)
+            directory = run_directory.get_node_directory(name)
+            # SQLite would apply the WAL of an earlier ledger, here or in a copy of `directory`.
+            replace_file(directory / f"{LEDGER_FILE_NAME}-wal", b"")
+            write_ledger(directory, _extend_ledger(backup, state, records))
     return RestoreResult(
         manifest,
         is_paused or state.is_paused,

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from stagewise.config import ClusterConfig
 from stagewise.deployment.access.exclusions import (
     Exclusions,
+    describe_omitted_revocations,
     get_exclusions,
     merge_invitations,
     read_exclusions,
@@ -51,6 +52,8 @@ class SurvivingExclusions:
         self._evicted_ids: set[int] = set()
         self._unknown_workers: dict[int, str] = {}
         self._ignored_ids: dict[Path, set[str]] = {}
+        self._banned_ids: set[str] = set()
+        """Includes the invitations that `select_applicable_bans` omits."""
         self._warnings: list[str] = []
         self._other_runs: list[Exclusions] = []
         self._phases = LaterPhases(backup_state.run_id, copy_id, credentials)
@@ -75,10 +78,12 @@ class SurvivingExclusions:
             for directory, invitation_ids in self._ignored_ids.items()
             if invitation_ids - known_ids
         ]
+        omitted_ids = self._banned_ids - known_ids
         return (
             self.errors
             + self._warnings
             + ignored
+            + describe_omitted_revocations(self._state, omitted_ids, self.evicted_keys)
             + [
                 f"worker {worker_id}, {name!r}, joined after the backup and was evicted. Its "
                 "invitation is unknown, so revoke it, or evict the worker if it rejoins."
@@ -171,6 +176,7 @@ class SurvivingExclusions:
         self._add_exclusions(self._get_exclusions(state))
 
     def _add_exclusions(self, exclusions: Exclusions) -> None:
+        self._banned_ids.update(exclusions.invitations)
         self.evicted_keys.update(exclusions.evicted_keys)
         merge_invitations(self.invitations, select_applicable_bans(exclusions, self._state))
 
