@@ -10,6 +10,7 @@ import pytest
 import tomlkit
 import torch
 import transformers
+from msgspec.structs import replace
 from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
@@ -296,7 +297,8 @@ def test_derived_run_with_longer_samples_recognizes_trained_text(text_run, tmp_p
 
 def test_derived_run_keeps_the_default_learning_rate(text_run, tmp_path):
     invoke_command("init", tmp_path, "--from-run", text_run.path)
-    assert RunDirectory(tmp_path).read_config().optimizer == text_run.read_config().optimizer
+    expected = replace(text_run.read_config().optimizer, warmup_steps="auto", decay_steps="auto")
+    assert RunDirectory(tmp_path).read_config().optimizer == expected
 
 
 def test_derived_run_knows_the_data_of_all_earlier_runs(text_run, tmp_path):

@@ -4,15 +4,18 @@ import contextlib
 import json
 import shutil
 import subprocess
+from unittest import mock
 
 import numpy as np
 import pytest
 import tomlkit
+from msgspec.structs import replace
 
+from stagewise.cli.local import _follow_progress
 from stagewise.deployment.access.provisioning import provision_bundles
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.deployment.ledger.quorum_read import open_ledger
-from stagewise.deployment.ledger.stored_status import read_longest_ledger
+from stagewise.deployment.ledger.stored_status import read_longest_ledger, read_stored_status
 from stagewise.deployment.run_data import open_sampler
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.cluster import LocalCluster
@@ -136,6 +139,14 @@ def test_pending_first_revision_of_deleted_data_needs_no_bundles(rebuilt, tmp_pa
     invoke_command("init", rebuilt.path, "--set=data.revision=1", source)
     shutil.rmtree(rebuilt.bundles_directory)
     invoke_command("init", rebuilt.path)
+
+
+def test_local_does_not_finish_before_the_election(run):
+    finished = replace(read_stored_status(run), target_step_count=1, leader=None)
+    cluster = mock.Mock(config=run.read_config(), run_directory=run)
+    cluster.take_exits.return_value = []
+    cluster.get_status.side_effect = [replace(finished, is_current=key) for key in (False, True)]
+    assert _follow_progress(cluster) and cluster.get_status.call_count == 2
 
 
 def test_pending_first_revision_in_a_backup_continues_locally(rebuilt, tmp_path):

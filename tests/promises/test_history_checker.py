@@ -196,10 +196,10 @@ def remove_forged_digests(history: History) -> History:
     return alter_events(history, ResultSent, alter_result)
 
 
-def repeat_first_strike(history: History) -> History:
-    return insert_record(
-        history, next(item for item in history.records if isinstance(item, Strikes))
-    )
+def erase_strikes(history: History) -> History:
+    strikes = next(item for item in history.records if isinstance(item, Strikes))
+    records = dict.fromkeys(strikes.records, encode_record(WorkerRecord()))
+    return insert_record(history, Strikes(records))
 
 
 def reuse_invitation(history: History) -> History:
@@ -365,7 +365,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ("P7", "got a strike", postpone_attack),
     ("P7", "got a strike", remove_forged_digests),
     ("P8", "that the ledger lacks", lambda h: remove_records(h, Strikes)),
-    ("P8", "lost a strike", repeat_first_strike),
+    ("P8", "lost a strike", erase_strikes),
     ("P8", "detector state None", lambda h: load_detector(h, 0)),
     ("P8", "older than attempt", lambda h: load_detector(h, 5)),
     ("P9", "only honest results", lambda h: evict_at_end(declare_attack(h, AttackSpec("slow")))),

@@ -138,7 +138,9 @@ def _follow_progress(cluster: "LocalCluster") -> bool:
                         dashboard_url = url
                         display.print_line(f"dashboard: {url}")
                     display.show_status(current)
-                    if current.committed_step_count >= current.target_step_count:
+                    # Before the election, the ledger lacks a pending data revision.
+                    is_finished = current.committed_step_count >= current.target_step_count
+                    if is_finished and current.is_current:
                         return True
                 time.sleep(POLL_INTERVAL_SECONDS)
         except KeyboardInterrupt:
