@@ -195,3 +195,19 @@ def test_conversation_is_a_near_duplicate_only_with_its_prompt_and_its_reply(
         create_masked_sampler(path, sequence_length=256).estimate_duplicated_fractions().values()
     )
     assert fraction == is_duplicate
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the template counts as a prompt")
+def test_copied_reply_is_a_near_duplicate_behind_a_shared_system_prompt(tmp_path):
+    generator = random.Random(0)
+    instruction, *replies = (generator.randbytes(40).hex() for _ in range(41))
+    conversations = [
+        [instruction + generator.randbytes(8).hex() + str(index), reply + str(index)]
+        for index, reply in enumerate(replies * 20)
+    ]
+    write_chat_tokenizer(tmp_path / "tokenizer")
+    files = [write_conversations(tmp_path / "chat.jsonl", conversations)]
+    tokenizer, path = load_tokenizer(str(tmp_path / "tokenizer")), tmp_path / "chat.bin"
+    prepare_token_file(files, ReadOptions("chat", "messages"), tokenizer, path)
+    sampler = create_masked_sampler(path, sequence_length=256)
+    assert list(sampler.estimate_duplicated_fractions().values()) == [1]

@@ -296,7 +296,8 @@ def test_derived_run_with_longer_samples_recognizes_trained_text(text_run, tmp_p
 
 
 def test_derived_run_keeps_the_default_learning_rate(text_run, tmp_path):
-    invoke_command("init", tmp_path, "--from-run", text_run.path)
+    output = invoke_command("init", tmp_path, "--from-run", text_run.path)
+    assert 'Changed optimizer.decay_steps: 1000 -> "auto"' in output
     expected = replace(text_run.read_config().optimizer, warmup_steps="auto", decay_steps="auto")
     assert RunDirectory(tmp_path).read_config().optimizer == expected
 

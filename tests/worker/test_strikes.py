@@ -101,13 +101,13 @@ def test_new_connection_starts_without_a_strike():
     assert list_digests(execute_requests(worker.engine, worker.load_share(0).create_tasks()))
 
 
-def test_p9_worker_with_a_lasting_kernel_error_stays_in_the_run():
+def test_p9_worker_with_a_lasting_kernel_error_stays_in_the_run(caplog):
     overrides = ("model.stage_count=1", "model.layer_count=1", "training.microbatch_count=8")
     with create_harness(*overrides, "local.workers_per_stage=4", NO_LINKS) as harness:
         harness.run_steps(2)
         fault = parse_attack_spec("data_fault,fraction=0.02,spares_reference_backend=true")
         harness.cluster.workers[0].alter_results(fault)
-        harness.run_until(lambda: harness.totals.strike_counts[2])
+        harness.run_until(lambda: "uses slower, plain kernels" in caplog.text)
         earlier_count = harness.get_worker_records()[0].committed_step_count
         harness.run_steps(harness.totals.step_count + 30)
         assert harness.get_worker_records()[0].committed_step_count > earlier_count

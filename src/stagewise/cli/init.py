@@ -297,7 +297,7 @@ def command(
     run_id = provision_bundles(run_directory, config).run_id
     store_lineage(run_directory, lineage)
     resolved.store_history(run_directory)
-    for message in resolved.messages:
+    for message in (*resolved.messages, *(derived.describe_changes(config) if derived else ())):
         click.echo(message)
     bundled_paths = publish_data(run_directory, config, sampler, is_new_data)
     store_checkpoint_metadata(run_directory, metadata_location)

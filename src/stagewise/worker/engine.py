@@ -362,8 +362,16 @@ class Engine:
         return Repetition(self._executor.create_sibling(), self.codecs, self.counter)
 
     def _run_self_test(self, executor: StageExecutor, upload_format: UploadFormat | None) -> None:
+        """If only the fused kernels fail it, every later task would fail too, so replace them."""
         self.counter.pass_count += SELF_TEST_PASS_COUNT
-        self._self_test.check_device(executor, upload_format)
+        if self._self_test.is_passed(executor, upload_format):
+            return
+        if not executor.uses_reference_backend:
+            reference = executor.create_variant(self.codecs.layout, True)
+            is_device_correct = self._self_test.is_passed(reference, upload_format)
+            if is_device_correct and not self._self_test.is_passed(executor, upload_format):
+                self._select_reference_backend()
+        raise DeviceFaultError("a task with a known result gives another one")
 
     def _compare_digests(self, first: list[bytes], second: list[bytes], replica_hash: str) -> None:
         if first != second:
@@ -378,7 +386,7 @@ class Engine:
             self.codecs = create_codecs(self._executor, self._compression)
             self._attempts, self._audit_sum = {}, None
             self._replicas.discard_prepared_weights()
-            logger.warning("After a second wrong result, this worker uses slower, plain kernels.")
+            logger.warning("After repeated wrong results, this worker uses slower, plain kernels.")
 
     def _open_attempt(self, request: Forward | TakeOver) -> None:
         known = self._attempts.get(request.attempt)

@@ -15,7 +15,6 @@ from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.worker import Operands, UploadFormat, compute_digest
 from stagewise.worker.costs import PassCounter
-from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.memory import create_self_test_layout
 from stagewise.worker.repetition import Repetition
 from stagewise.worker.results import create_codecs
@@ -82,12 +81,11 @@ class SelfTest:
             executor.uses_reference_backend,
         )
 
-    def check_device(self, executor: StageExecutor, upload_format: UploadFormat | None) -> None:
-        """Raise `DeviceFaultError` unless the back end of `executor` returns the known digests."""
+    def is_passed(self, executor: StageExecutor, upload_format: UploadFormat | None) -> bool:
+        """Return whether the back end of `executor` returns the known digests."""
         task, digests = self._known
         codec = upload_format.codec if upload_format else DEFAULT_UPLOAD_CODEC
-        if task.compute_digests(executor, codec) != digests[codec]:
-            raise DeviceFaultError("a task with a known result gives another one")
+        return task.compute_digests(executor, codec) == digests[codec]
 
 
 @functools.cache

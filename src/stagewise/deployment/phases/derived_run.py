@@ -35,6 +35,16 @@ class DerivedRun(NamedTuple):
     overrides: list[str]
     """They outrank a run file."""
     lineage: Lineage
+    replaced_values: SettingValues
+    """The source's values of the keys that are "auto" in `config`."""
+
+    def describe_changes(self, config: RunConfig) -> Iterator[str]:
+        """Yield a line for each replaced value that is still "auto" in the final `config`."""
+        values = flatten_config(config)
+        for key, value in self.replaced_values.items():
+            if values[key] == "auto":
+                text = str(value).lower()
+                yield f'Changed {key}: {text} -> "auto". To keep it, pass --set {key}={text}.'
 
 
 class Provenance(msgspec.Struct, frozen=True):
@@ -84,22 +94,23 @@ def export_initial_weights(
         f"optimizer.learning_rate={config.optimizer.learning_rate}",
         f"model.sequence_length={config.model.sequence_length}",
     )
-    config = load_config(
-        overrides=[*overrides, *kept, *_list_automatic_values(config)], base=config
-    )
-    return DerivedRun(config, overrides, extend_lineage(source, state, model.step))
+    values = flatten_config(config)
+    replaced = {key: values[key] for key in _list_automatic_keys(config)}
+    automatic = (f"{key}=auto" for key in replaced)
+    config = load_config(overrides=[*overrides, *kept, *automatic], base=config)
+    return DerivedRun(config, overrides, extend_lineage(source, state, model.step), replaced)
 
 
-def _list_automatic_values(config: RunConfig) -> Iterator[str]:
-    """Yield "auto" in place of the defaults of releases up to 0.6.0, which ignored the run."""
+def _list_automatic_keys(config: RunConfig) -> Iterator[str]:
+    """Yield the keys with the defaults of releases up to 0.6.0, which ignored the run."""
     from stagewise.data.checks import has_conversations
 
     optimizer, default = config.optimizer, OptimizerConfig()
     names = "warmup_steps", "decay_steps", "decay_start_step", "restart_steps"
     if all(getattr(optimizer, name) == getattr(default, name) for name in names):
-        yield from ("optimizer.warmup_steps=auto", "optimizer.decay_steps=auto")
+        yield from ("optimizer.warmup_steps", "optimizer.decay_steps")
     if config.data.mask_documents is False and not has_conversations(config):
-        yield "data.mask_documents=auto"
+        yield "data.mask_documents"
 
 
 def update_initial_weights(
