@@ -21,6 +21,7 @@ class UsageMeter:
         self.usage: StageUsage | None = None
         """Of the last complete period."""
         self._start_period()
+        self._start_step()
 
     def record_reply(
         self, link: WorkerLink, request: Request, reply_size: int, service_seconds: float
@@ -39,10 +40,17 @@ class UsageMeter:
         load = load._replace(downlink=min(load.downlink, download_seconds))
         self._loads[link.worker_id] = sum_loads([self._loads[link.worker_id], load])
         self._waits[link.worker_id] += max(0.0, min(service_seconds, seconds) - sum(load))
+        self._download_seconds[link.worker_id] += load.downlink
 
     def record_step(self, optimizer_seconds: float) -> None:
         """The work of refused attempts counts toward the next step, as their time does."""
         self._optimizer_seconds += optimizer_seconds
+        # The active workers change within a period, and an inactive one does not measure the link.
+        if self._waits:
+            self._verifier_seconds += statistics.median(
+                map(self._compute_verifier_seconds, self._waits)
+            )
+        self._start_step()
         self._step_count += 1
         if self._step_count < PERIOD_STEP_COUNT or not (loads := self._loads.values()):
             return
@@ -50,9 +58,7 @@ class UsageMeter:
             "worker_uplink": max(load.uplink for load in loads),
             "worker_downlink": max(load.downlink for load in loads),
             "worker_device": max(load.device for load in loads),
-            "verifier_throughput": statistics.median(
-                map(self._compute_verifier_seconds, self._waits)
-            ),
+            "verifier_throughput": self._verifier_seconds,
             "optimizer": self._optimizer_seconds,
         }
         self.usage = StageUsage(
@@ -64,13 +70,16 @@ class UsageMeter:
 
     def _compute_verifier_seconds(self, worker_id: int) -> float:
         """If a worker mostly waits, the verifier has also limited its peak download rate."""
-        wait_seconds, download_seconds = self._waits[worker_id], self._loads[worker_id].downlink
+        wait_seconds, download_seconds = self._waits[worker_id], self._download_seconds[worker_id]
         return wait_seconds + download_seconds * (wait_seconds > download_seconds)
 
-    def _start_period(self) -> None:
-        self._step_count, self._optimizer_seconds = 0, 0.0
-        self._loads = defaultdict[int, Load](Load)
+    def _start_step(self) -> None:
         self._waits = defaultdict[int, float](float)
         """By worker ID, the time that neither its own resources nor its round trip explain."""
+        self._download_seconds = defaultdict[int, float](float)
+
+    def _start_period(self) -> None:
+        self._step_count, self._optimizer_seconds, self._verifier_seconds = 0, 0.0, 0.0
+        self._loads = defaultdict[int, Load](Load)
         self._byte_counts, self._pass_counts = Counter[bool](), Counter[bool]()
         """Both by whether the request is an audit."""

@@ -1,0 +1,38 @@
+"""The usage meter's estimate of the time for which the verifier is busy."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from stagewise.verifier.scheduling.pacing import Load
+from stagewise.verifier.scheduling.usage import PERIOD_STEP_COUNT, UsageMeter
+
+
+def measure_verifier_seconds(waits_by_step):
+    """Each item of `waits_by_step` maps worker IDs to the seconds that their request waits."""
+
+    async def record_steps():
+        meter = UsageMeter()
+        for waits in waits_by_step:
+            for worker_id, seconds in waits.items():
+                timing = mock.Mock(round_trip_seconds=0.0, peak_task_rate=0.0)
+                cost = mock.Mock(request_size=0, count_passes=lambda: 1)
+                send_time = asyncio.get_running_loop().time() - seconds
+                request = mock.Mock(cost=cost, load=Load(), send_time=send_time)
+                link = mock.Mock(worker_id=worker_id, timing=timing)
+                meter.record_reply(link, request, 0, seconds)
+            meter.record_step(0.0)
+        return meter.usage.busy_seconds["verifier_throughput"]
+
+    return asyncio.run(record_steps())
+
+
+def test_change_of_the_active_workers_does_not_lower_the_estimate():
+    waits = [dict.fromkeys(range(3 * step, 3 * step + 3), 8.0) for step in range(PERIOD_STEP_COUNT)]
+    assert measure_verifier_seconds(waits) == pytest.approx(8.0)
+
+
+def test_wait_of_one_worker_does_not_count_for_the_verifier():
+    waits = [{0: 8.0, 1: 0.0, 2: 0.0}] * PERIOD_STEP_COUNT
+    assert measure_verifier_seconds(waits) == pytest.approx(0.0)
