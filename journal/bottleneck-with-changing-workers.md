@@ -4,7 +4,7 @@
 
 **Cause.** The usage meter summed each worker's waits over a period of four steps, and took the median of the sums. A worker without requests measures nothing,
 so the steps in which it had none counted as idle time of the verifier. In the last period of the trace, only three of the six workers had waits in all four steps.
-The others had them in two or three steps. The first guesses were wrong: the meter counts refused attempts, and the step time was 24 to 27 s in the periods as in the status.
+The others had them in two or three steps. The first guesses were wrong: the meter counts refused attempts, and the last period's step time of 26.8 s is above the status's 24.8 s, which raises the ratio.
 
 **Fix.** The meter takes the median in each step, over the workers that answered in it, and sums the medians.
 
