@@ -16,3 +16,8 @@ A slow newcomer is no member, so it stops counting while it is absent or overdue
 **Test:** `test_slow_majority_is_asked_about_a_claim_of_the_initial_members`.
 
 Two colluders that overrule one honest voter send the same digests as two honest workers that outvote one attacker. A rule that stops the first lets one worker stall any stage of three.
+
+## A fault of that fix
+
+It drew the missing majority as a last resort, which includes violators. Three attackers with uploads of noise then disputed every result of two honest workers, and the stage stalled for good
+(`ends_the_stall_of_noise_uploads`). `Need.MAJORITY` asks slow workers, but no violators. So a neighbour that makes slow honest workers violators can still keep them out of a vote.

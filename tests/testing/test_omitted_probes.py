@@ -82,7 +82,8 @@ def test_p4_forger_is_evicted_while_the_next_stage_refuses_every_attempt(monkeyp
         worker.start_attack(parse_attack_spec(NOISY_UPLOADS), {})
         run_until_strike(harness, worker)
         restart_verifiers_with_a_failing_last_stage(harness)
-        result = run_case(harness, Case("", (), 22))
+        harness.run_attempt()  # It may have been prepared before the restart.
+        result = run_case(harness, Case("", (), 21))
     assert result.step_count == 0
     assert_no_blame_or_stall(result)
     assert_evicted_without_damage(result)

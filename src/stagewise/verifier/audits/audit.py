@@ -198,7 +198,9 @@ class _Audit:
             return []
         quorum, pending_count = vote.quorum, self._count_pending(claim)
         is_last_resort = not (pending_count or vote.can_omit_slow_voters())
-        need = Need.LAST_RESORT if is_last_resort else Need.REQUIRED
+        need = Need.REQUIRED
+        if is_last_resort:
+            need = Need.MAJORITY if vote.decide_claim().is_decided else Need.LAST_RESORT
         if not vote.is_disputed:
             lacking_count = quorum.decisive_count - len(vote.digests)
             if lacking_count > pending_count:

@@ -27,6 +27,8 @@ class Need(enum.Enum):
     """A quorum and a majority have been asked. Includes no worker that would lengthen the step."""
     REQUIRED = enum.auto()
     """Includes the prompt workers that are unverified or in backoff."""
+    MAJORITY = enum.auto()
+    """A quorum agrees, but is a minority of the live voters. Includes slow workers."""
     LAST_RESORT = enum.auto()
     """The vote is otherwise undecided. Includes slow workers and violators."""
 
@@ -215,11 +217,13 @@ class Auditors:
         if need is Need.OPTIONAL:
             cost = self.tasks.estimate_audit_cost(pool.config.training.microbatch_count)
             tiers = [select_timely_links(tiers[0], cost, selector.compute_free_seconds())]
-        if need is Need.LAST_RESORT:
+        if need in (Need.MAJORITY, Need.LAST_RESORT):
             usable = selector.select_prompt_links(
                 live, pool.members.member_count, LAST_RESORT_DURATION_RATIO
             )
             tiers.append(usable + [link for link in live if link.is_overdue])
+        if need is Need.MAJORITY:
+            tiers.append(live)
         credible = [
             [link for link in tier if link.worker_id not in pool.violators] for tier in tiers
         ]
