@@ -139,6 +139,7 @@ Superseded by [Hash audits](hash-audits.md):
 - [The payload test of a probation accepted any upload](payload-test-accepted-any-upload.md)
 - [An oversized or wrongly typed reply gave no strike](refused-reply-gave-no-strike.md)
 - [One gross result evicts](one-gross-result-evicts.md)
+- [A kernel error that hit the self-test ended the worker](wrong-kernels-failed-every-self-test.md)
 
 Release 0.6.0:
 
@@ -472,6 +473,8 @@ Up to release 0.5.0:
 - [A restore, a next phase or a rotation used other verifiers than the ledger had](restores-dropped-to-one-machine.md)
 - [`status` showed an eviction without a leader, and did not store it](status-stored-no-ban-without-a-leader.md)
 - [A trial's backup lowered the deployment's quorum](trial-lowered-the-deployments-quorum.md)
+- [A second restore silently omitted a revocation](restore-silently-omitted-a-revocation.md)
+- [A copy of a restored node kept the write-ahead log of the discarded history](restored-copy-kept-a-stale-wal.md)
 
 Release 0.6.0:
 
@@ -539,6 +542,8 @@ Superseded by [Hash audits](hash-audits.md):
 - [After a rotation, the run stalled until someone ran `status`](rotation-waited-for-the-operator.md)
 - [SIGTERM left staging directories](sigterm-left-staging-directories.md)
 - [Two phases could take over one run's workers](two-phases-forked-the-run.md)
+- [`local` stopped a finished run before its election](local-finished-before-the-election.md)
+- [`init` on an older copy dropped an accepted verifier](init-dropped-an-accepted-verifier.md)
 
 Release 0.6.0:
 
@@ -581,6 +586,7 @@ Up to release 0.5.0:
 ## Monitoring
 
 - [A stall named the healthy backup](stall-named-the-healthy-backup.md)
+- [The status reported latency when a slow verifier's active workers changed](bottleneck-with-changing-workers.md)
 
 Release 0.6.0:
 
@@ -623,6 +629,7 @@ Up to release 0.5.0:
 - [An expected failure accepted any violation](hidden-violations.md)
 - [Checks that had become less strict than in 0.5.0](restored-checks.md)
 - [The history checker did not see what a verifier summed](unchecked-sums.md)
+- [What ten auditors cost on real processes](cost-of-ten-auditors.md)
 
 Release 0.6.0:
 
