@@ -114,3 +114,6 @@ The verifier measures 8 microbatches in each attempt, and copies the channels on
 - No GPU was timed. The worker's memory estimate omits the stored results, which are a fifth of the stored arguments at `int6`, and the verifier's omits a second copy of the checksum's channels for each open attempt.
 
 **Tests.** `tests/testing/test_gross_results.py`, `tests/worker/test_gross_results.py`, and the former expected failures in `test_probation.py` and `test_omitted_probes.py`.
+
+**Open:** on a CSV file of single digits, one flipped exponent bit in a loss evicted an honest worker in 2 of 2 runs of a model tester. By reading, `is_gross_throughout` compares each half of the tokens
+with limits from whole results, and the unchanged half has only separators. Comparing the payload with the quorum's bytes would end this kind.

@@ -94,3 +94,7 @@ From reading the code, unless a run is named.
 - After a rotation, `status` does not name a standby coordinator or a relay that has the old credentials.
 - With `click` 8.1.0, an invalid `--hours` is refused without its cause.
 - In a stage of 4, after a withheld upload, a worker with 8 kbit/s got the repetition although two fast peers were live: 20 s against 3 s. One seed, with a draw that prefers the slowest auditor.
+- A member that is absent when an attempt opens counts toward the majority in `can_omit_slow_voters`, without raising `live_count`. Three colluders of seven could then skip four slow honest workers.
+- A phase that is derived from a trial copy may count as the original's successor in `restore`.
+- A revocation that a restore has carried over takes the later history's ID, so a further restore may omit it.
+- The limits for gross results are not stored, so a verifier's restart opens a window. Scaling just under half of the tokens passes their median.

@@ -202,6 +202,13 @@ def test_workers_that_move_in_need_only_the_quorum_of_the_attendance():
     assert stage.can_commit(range(120, 123)) and not stage.can_commit([7, 120, 121])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="moved workers are a list")
+def test_two_colluders_that_move_in_are_no_quorum_of_seven():
+    stage = Stage(5)
+    stage.ledger.apply(Rebalance(tuple(WorkerMove(key, 0, b"") for key in (120, 121))))
+    assert not stage.can_commit([120, 121])
+
+
 def test_hostile_third_is_no_quorum_after_moves():
     stage = Stage()
     stage.move_workers(range(12, 30))

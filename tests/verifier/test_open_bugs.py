@@ -76,9 +76,9 @@ def test_withheld_upload_is_not_fetched_from_a_slow_auditor(monkeypatch):
     lower_estimates(auditor)
     auditor.timing.planned_speed = auditor.timing.speed
 
-    async def fetch_at_uplink_rate(tasks, source):
-        await asyncio.sleep(pool.upload_sizes[codec] / source.timing.uplink)
-        return True
+    def create_transfer(tasks, source, claim):
+        seconds = pool.upload_sizes[codec] / source.timing.uplink
+        return mock.Mock(fetch_payload=lambda: asyncio.sleep(seconds, result=True))
 
     async def measure_fetch_seconds():
         audits = mock.Mock(collect_excluded_ids=set, needs_quorum=lambda upload: False)
@@ -90,8 +90,7 @@ def test_withheld_upload_is_not_fetched_from_a_slow_auditor(monkeypatch):
         return asyncio.get_running_loop().time()
 
     monkeypatch.setattr(share_check, "start_audit", mock.Mock())
-    monkeypatch.setattr(share_check, "UploadTransfer", lambda tasks, source, claim: source)
-    monkeypatch.setattr(share_check, "fetch_upload", fetch_at_uplink_rate)
+    monkeypatch.setattr(share_check, "UploadTransfer", create_transfer)
     assert run_in_virtual_time(measure_fetch_seconds()) < 3600
 
 
