@@ -83,7 +83,7 @@ def test_withheld_upload_is_not_fetched_from_a_slow_auditor(monkeypatch):
     async def measure_fetch_seconds():
         audits = mock.Mock(collect_excluded_ids=set, needs_quorum=lambda upload: False)
         audits.tasks = mock.Mock(pool=pool, host=mock.Mock(random=random.Random(0)))
-        upload = mock.Mock(is_confirmed=True, list_supporter_ids=lambda: [1, 0])
+        upload = mock.Mock(is_confirmed=True, share=[], list_supporter_ids=lambda: [1, 0])
         upload.upload_format.codec = codec
         check = share_check.ShareCheck(audits, mock.Mock(), pool.links[1], upload)
         await check._fetch_from_one_worker(mock.AsyncMock(has_source_failed=True))
