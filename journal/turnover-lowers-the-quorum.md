@@ -10,3 +10,6 @@ In a stage of two whose member was replaced, one false review and a neighbour's 
 **Fix.** `select_quorum` also counts the members themselves, up to 32. [one-honest-voter](one-honest-voter.md) has the options and the cost.
 
 **Tests.** `test_colluders_that_replace_members_commit_no_forgery_and_strike_nobody`, `test_turnover_raises_the_quorum_up_to_11`, and the property tests.
+
+**Open cost:** seed 0 of the simulator's `turnover` scenario, which 0.6.0 passed, now stalls with 4 of 12 members live and a quorum of 5 (`turnover_of_a_small_stage`).
+The departed members still count, because the verifier cannot tell them from honest workers that colluders have outwaited.
