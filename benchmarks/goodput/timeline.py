@@ -100,7 +100,9 @@ def record_events(add_event: Callable[[Event], object], get_time: Callable[[], f
         mock.patch.object(Stage, method, trace_phase(name, getattr(Stage, method))).start()
 
 
-def write_events(run_directory: RunDirectory, spec: NodeSpec) -> None:
+def write_events(
+    run_directory: RunDirectory, spec: NodeSpec, get_time: Callable[[], float] = time.monotonic
+) -> None:
     """A `NodeSpec.hook`. Nodes end by SIGKILL, so the end of each phase flushes the file."""
     if spec.role != "verifier":
         return
@@ -111,7 +113,7 @@ def write_events(run_directory: RunDirectory, spec: NodeSpec) -> None:
         if event.name in PHASE_METHODS:
             file.flush()
 
-    record_events(write_event, time.monotonic)
+    record_events(write_event, get_time)
 
 
 def read_events(directory: Path) -> list[Event]:
