@@ -1,4 +1,4 @@
-"""Workers that restart, pause, or withhold and delay their replies on purpose.
+"""Workers that restart, pause, or withhold and delay their replies, and links that change.
 
 Durations are in seconds of the 7B run.
 """
@@ -7,11 +7,16 @@ import argparse
 import random
 from unittest import mock
 
+import msgspec
+
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.workers import SimulatedWorker
+from stagewise.transport.link import draw_worker_link
 from stagewise.verifier.tasks import StageTasks
 
 RESTART_SECONDS = 5.0
+CONGESTION_RATIOS, CONGESTION_SECONDS = (2.0, 50.0), (2.0, 200.0)
+"""The ranges of two log-uniform distributions."""
 
 
 def add_disturbance_options(parser: argparse.ArgumentParser) -> None:
@@ -21,6 +26,52 @@ def add_disturbance_options(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--hostile-tasks", nargs="+", default=[], help="such as Forward or Upload")
     group.add_argument("--hostile-fraction", type=float, default=0.1, help="pause at those tasks")
     group.add_argument("--pause-seconds", type=float, default=10.0)
+    group.add_argument("--link-change-seconds", type=float, help="between redraws of one link")
+    group.add_argument("--congestion-seconds", type=float, help="between slowdowns of one link")
+
+
+class LinkChanges:
+    """Changes one worker's link at exponential intervals, independently of the schedule."""
+
+    def __init__(self, harness: Harness, name: str, options: argparse.Namespace) -> None:
+        self._world, self._local = harness.cluster.world, harness.config.local
+        self._options, self._random = options, random.Random(f"{options.seed}/{name}/changes")
+        self._link = harness.cluster._network.get_emulated_link(name)
+        self._profile, self._divisors = self._link.profile, dict[str, float]()
+        self._schedule_change(options.link_change_seconds, self._redraw_link)
+        self._schedule_change(options.congestion_seconds, self._begin_congestion)
+
+    def _schedule_change(self, mean_seconds: float | None, change) -> None:
+        if mean_seconds is not None:
+            self._call_later(self._random.expovariate(1 / mean_seconds), change)
+
+    def _call_later(self, seconds: float, *call) -> None:
+        self._world.schedule(self._world.loop.now + seconds * self._local.delay_scale, *call)
+
+    def _draw_log_uniform(self, low: float, high: float) -> float:
+        return low * (high / low) ** self._random.random()
+
+    def _redraw_link(self) -> None:
+        """As `local.link_change_seconds` does."""
+        self._profile = draw_worker_link(self._local, self._random)
+        self._apply_profile()
+        self._schedule_change(self._options.link_change_seconds, self._redraw_link)
+
+    def _begin_congestion(self) -> None:
+        """Divide the rate of one direction for a while."""
+        field = self._random.choice(["uplink_bits_per_second", "downlink_bits_per_second"])
+        self._divisors = {field: self._draw_log_uniform(*CONGESTION_RATIOS)}
+        self._apply_profile()
+        self._call_later(self._draw_log_uniform(*CONGESTION_SECONDS), self._end_congestion)
+
+    def _end_congestion(self) -> None:
+        self._divisors = {}
+        self._apply_profile()
+        self._schedule_change(self._options.congestion_seconds, self._begin_congestion)
+
+    def _apply_profile(self) -> None:
+        rates = {key: getattr(self._profile, key) / item for key, item in self._divisors.items()}
+        self._link.set_profile(msgspec.structs.replace(self._profile, **rates))
 
 
 class Disturbances:
@@ -32,6 +83,8 @@ class Disturbances:
         workers = harness.cluster.workers
         hostile = self._random.sample(workers, round(options.hostile_fraction * len(workers)))
         self._hostile = {worker.record.name: worker for worker in hostile}
+        for worker in workers:
+            LinkChanges(harness, worker.record.name, options)
         self._attacked: set[tuple[int, int]] = set()
         self._attempt_number, self._attempt_time = 0, 0.0
         send_task = StageTasks.send_task
