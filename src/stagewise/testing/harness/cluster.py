@@ -40,7 +40,9 @@ class SimulatedCluster:
         verifier_count = config.local.verifier_count or max(config.model.stage_count, 2)
         names = [f"verifier-{index}" for index in range(verifier_count)]
         addresses = tuple(f"{name}:1" for name in names)
-        cluster = replace(config.cluster, coordinators=("coordinator-0:1",), verifiers=addresses)
+        coordinators = [f"coordinator-{index}" for index in range(config.local.coordinator_count)]
+        cluster = replace(config.cluster, verifiers=addresses)
+        cluster = replace(cluster, coordinators=tuple(f"{name}:1" for name in coordinators))
         relay_count = config.model.stage_count * config.local.relays_per_stage
         relay_names = [f"relay-{index}" for index in range(relay_count)]
         cluster = replace(cluster, relays=tuple(f"{name}:1" for name in relay_names))
@@ -50,9 +52,12 @@ class SimulatedCluster:
         """Every identity that was ever started."""
         self._network = ShapedNetwork(self.world)
         self._sampler, self._on_record = sampler, on_record
+        self._reported_length = 0
         self.authority = Authority.create(self.world.random.randbytes(SECRET_BYTES))
         self._coordinator: Coordinator | None = None
-        self._coordinator_machine = self._start_node("coordinator-0", self._run_coordinator)
+        self.coordinators = [self._start_node(name, self._run_coordinator) for name in coordinators]
+        self._coordinator_machine = self.coordinators[0]
+        """It leads first, and gets the operator's requests."""
         self.verifiers = [self._start_node(name, self._run_verifier) for name in names]
         self.relays = [self._start_node(name, self._run_relay) for name in relay_names]
         genesis = create_entry(0, 0, "", Genesis(self.authority.run_id, config.model))
@@ -104,7 +109,7 @@ class SimulatedCluster:
 
     def shut_down(self) -> None:
         workers = [worker.machine for worker in self.workers]
-        machines = [self._coordinator_machine, *self.verifiers, *self.relays, *workers]
+        machines = [*self.coordinators, *self.verifiers, *self.relays, *workers]
         self.world.loop.shut_down([machine.process for machine in machines if machine.process])
 
     def _start_node(self, name: str, run_node: Callable) -> Machine:
@@ -115,8 +120,16 @@ class SimulatedCluster:
 
     async def _run_coordinator(self, host: FakeHost) -> None:
         name = host.process.name
-        self._coordinator = Coordinator(host, self.config, name, self._sampler, host.local_log)
-        await self._coordinator.run(on_record=self._on_record)
+        coordinator = Coordinator(host, self.config, name, self._sampler, host.local_log)
+        if name == self._coordinator_machine.name:
+            self._coordinator = coordinator
+
+        def report_record(record: Record) -> None:
+            if coordinator.ledger_length > self._reported_length:  # A standby repeats records.
+                self._reported_length = coordinator.ledger_length
+                self._on_record(record)
+
+        await coordinator.run(on_record=report_record)
 
     async def _run_verifier(self, host: FakeHost) -> None:
         credentials = self.authority.issue_credentials(
