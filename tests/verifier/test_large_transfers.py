@@ -3,7 +3,8 @@
 from collections import defaultdict
 from itertools import pairwise
 
-from stagewise.protocol.worker import Audit, DeltaPart, FetchUpload
+from stagewise.protocol.worker import Audit, DeltaPart, FetchUpload, WeightsChunk
+from stagewise.transport.link import LinkProfile
 from stagewise.verifier import tasks
 from stagewise.verifier.scheduling import replica_feed
 from stagewise.verifier.scheduling.link import WorkerLink
@@ -59,3 +60,23 @@ def test_parts_of_audits_deltas_and_uploads_share_a_link(monkeypatch):
         for earlier, later in pairwise(filter(is_continuation, items))
     }
     assert len(interleavings) == 3 * 3
+
+
+def test_refusals_do_not_restart_a_large_download(monkeypatch):
+    monkeypatch.setattr(replica_feed, "MIN_LARGE_REPLICA_BYTES", 0)
+    monkeypatch.setattr(replica_feed, "CHUNK_SIZE", 256)
+    offsets = []
+
+    def record_offset(request):
+        if isinstance(request, WeightsChunk):
+            offsets.append(request.offset)
+
+    with create_harness(2, "compression.weights=int2") as harness:
+        harness.run_steps(3)
+        harness.add_attacks(["zeros,stage=0,count=2,target=activation,reviewer=confirm"])
+        harness.cluster.add_worker(1)
+        link = harness.cluster.workers[-1].link
+        link.profile, link.on_request = LinkProfile(1e9, 2e3, 0.02), record_offset
+        while offsets.count(0) < 2 and harness.totals.attempt_count < 80:
+            harness.run_attempt()
+    assert offsets.count(0) == 1

@@ -14,7 +14,6 @@ from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.worker import Forward, WeightsChunk
 from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES, estimate_stage_sizes
 from stagewise.testing.simulator.loop import run_in_virtual_time
-from stagewise.transport.link import LinkProfile
 from stagewise.verifier.attempt import share_check
 from stagewise.verifier.scheduling import replica_feed
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
@@ -111,24 +110,3 @@ def test_commits_during_a_pause_retain_no_older_large_replica():
         return sum(reference() is not None for reference in references)
 
     assert run_in_virtual_time(count_retained_replicas()) <= 2
-
-
-@mark_open_bug("refusals advance the expiry of the replica's file")
-def test_refusals_do_not_restart_a_large_download(monkeypatch):
-    monkeypatch.setattr(replica_feed, "MIN_LARGE_REPLICA_BYTES", 0)
-    monkeypatch.setattr(replica_feed, "CHUNK_SIZE", 256)
-    offsets = []
-
-    def record_offset(request):
-        if isinstance(request, WeightsChunk):
-            offsets.append(request.offset)
-
-    with create_harness(2, "compression.weights=int2") as harness:
-        harness.run_steps(3)
-        harness.add_attacks(["zeros,stage=0,count=2,target=activation,reviewer=confirm"])
-        harness.cluster.add_worker(1)
-        link = harness.cluster.workers[-1].link
-        link.profile, link.on_request = LinkProfile(1e9, 2e3, 0.02), record_offset
-        while offsets.count(0) < 2 and harness.totals.attempt_count < 80:
-            harness.run_attempt()
-    assert offsets.count(0) == 1

@@ -1,8 +1,6 @@
-"""Open bugs of a worker's joining, draining and memory. All times are virtual."""
+"""Open bugs of a worker's draining and memory. All times are virtual."""
 
 import asyncio
-import math
-import random
 import sys
 from unittest import mock
 
@@ -12,28 +10,8 @@ import pytest
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport import memory
 from stagewise.worker.device import RESERVED_MEMORY_FRACTION
-from stagewise.worker.joining import Joiner
 from stagewise.worker.status import WorkerProgress
 from stagewise.worker.watchdog import Watchdog
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the redial interval is constant")
-def test_redials_of_a_silent_verifier_back_off():
-    async def wait_forever(*arguments):
-        await asyncio.Future()
-
-    async def count_dials(seconds):
-        host = mock.Mock(random=random.Random(0))
-        host.network.connect = mock.AsyncMock(side_effect=wait_forever)
-        invitation = mock.Mock(entry_points={"verifier-0": "owner:1"})
-        joiner = Joiner(host, invitation, mock.Mock(), "worker", math.inf, {})
-        task = asyncio.create_task(joiner.join_owner(None))
-        await asyncio.sleep(seconds)
-        task.cancel()
-        await asyncio.wait([task])
-        return host.network.connect.call_count
-
-    assert run_in_virtual_time(count_dials(600)) <= 150
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain has a fixed idle timeout")

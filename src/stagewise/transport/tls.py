@@ -20,12 +20,11 @@ from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import cast
 
-from aiohappyeyeballs import start_connection
-
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.protocol.framing import allocate_frame
 from stagewise.protocol.rate import TLS_RECORD_BYTES
 from stagewise.transport.authority import get_authority_name
+from stagewise.transport.client_sockets import connect_socket
 from stagewise.transport.connection import Connection
 from stagewise.transport.frame_protocol import FrameProtocol
 from stagewise.transport.identity import Credentials
@@ -49,7 +48,6 @@ _X509_V_FLAG_NO_CHECK_TIME = 0x200000
 _SO_MAX_PACING_RATE = 47
 _ACCEPT_RETRY_SECONDS = 0.1
 _MAX_ACCEPTS_PER_ITERATION = 128
-_NEXT_ADDRESS_DELAY_SECONDS = 0.25
 _BURST_GAP_SECONDS = 100e-6
 # OpenSSL keeps a buffer as large as the largest write. This size also stays in the CPU's cache.
 _WRITE_BYTES = 256 * 1024
@@ -399,7 +397,7 @@ class TlsNetwork:
         try:
             host, port = parse_address(address)
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                tcp_socket = await _connect_socket(host, port)
+                tcp_socket = await connect_socket(host, port)
                 await self._start_tls(self._client_context, peer_name, tcp_socket, channel)
         except (OSError, ValueError) as error:
             cause = str(error) or type(error).__name__
@@ -467,9 +465,3 @@ async def _start_loop_transport(
         await loop.create_connection(
             lambda: protocol, sock=tcp_socket, ssl=context, server_hostname=server_name
         )
-
-
-async def _connect_socket(host: str, port: int) -> socket.socket:
-    """uvloop tries the addresses of a name in sequence, so a silent one would hide the others."""
-    addresses = await resolve_host(host, port)
-    return await start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS)

@@ -15,7 +15,7 @@ from stagewise import __version__
 from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.export import ExportWeights
-from stagewise.protocol.records import Placement
+from stagewise.protocol.records import BlobId, Placement
 from stagewise.protocol.relay import (
     FetchPayload,
     FindOwner,
@@ -493,9 +493,7 @@ class Verifier:
         timeout_seconds = DISK_TIMEOUT_SECONDS + DISK_LATENCY_RATIO * max(self._disk_latencies)
         try:
             async with asyncio.timeout(timeout_seconds):
-                await self._blobs.collect_garbage(
-                    self._mirror.state, self._successors.protect_blobs
-                )
+                await self._blobs.collect_garbage(self._mirror.state, self._select_protected_blobs)
                 capacity = await measure_capacity(
                     self._host, self._limits, self._mirror.state, self._name
                 )
@@ -507,6 +505,12 @@ class Verifier:
         except OSError as error:
             self._disk_error = str(error)
         self._disk_latencies.append(min(loop.time() - start_time, DISK_TIMEOUT_SECONDS))
+
+    def _select_protected_blobs(self, stored_ids: list[BlobId]) -> set[BlobId]:
+        """Refusals advance the attempt number past the expiry of a download that is still valid."""
+        stages = filter(None, (hosted.stage for hosted in self._stages.values()))
+        downloads = filter(None, (stage.workers.feed.get_download_blob() for stage in stages))
+        return self._successors.protect_blobs(stored_ids).union(downloads)
 
     async def _fetch_missing_blobs(self) -> None:
         """Restore this copy of each stage even while its owner cannot load it."""

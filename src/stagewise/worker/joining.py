@@ -36,7 +36,6 @@ MIN_JOIN_TIMEOUT_SECONDS = 1.5
 MAX_JOIN_TIMEOUT_SECONDS = 30.0
 JOIN_TIMEOUT_RATIO = 3
 """Relative to the last handshake, which is three of a join's four round trips."""
-REDIAL_SECONDS = 2.0
 
 
 class Joiner:
@@ -139,7 +138,7 @@ class Joiner:
     async def is_reachable(self, verifier: str) -> bool:
         """Return whether it answers on a new connection. That does not affect the session."""
         try:
-            connection, _ = await self._dial_until_answered(verifier)
+            connection, _ = await self._dial_verifier(verifier)
         except (ConnectionError, RequestError):
             return False
         connection.close("the verifier is reachable")
@@ -163,7 +162,7 @@ class Joiner:
             wait_seconds = 0.0
         try:
             async with asyncio.timeout(self._timeout_seconds + wait_seconds) as timeout:
-                connection, challenge = await self._dial_until_answered(verifier)
+                connection, challenge = await self._dial_verifier(verifier)
                 # After an outage, one verifier with a broken disk must not hold up the return.
                 if self._is_enrolled:
                     seconds = JOIN_TIMEOUT_RATIO * self._compute_initial_timeout() + wait_seconds
@@ -177,29 +176,6 @@ class Joiner:
             if error.code in PERMANENT_REFUSALS:
                 raise PERMANENT_REFUSALS[error.code](error.detail) from error
             raise
-
-    async def _dial_until_answered(self, verifier: str) -> tuple[Connection, Challenge]:
-        """Race the first dial, which suits any round trip, with a recent one.
-
-        TCP's retransmission backoff would delay the first dial long after the end of an outage.
-        """
-        dials = [asyncio.create_task(self._dial_verifier(verifier))]
-        try:
-            while True:
-                await asyncio.wait(
-                    dials, timeout=REDIAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
-                )
-                for dial in dials:
-                    if dial.done():
-                        dials.remove(dial)
-                        return dial.result()
-                if dials[1:]:
-                    dials.pop().cancel()
-                dials.append(asyncio.create_task(self._dial_verifier(verifier)))
-        finally:
-            for dial in dials:
-                if not (dial.cancel() or dial.cancelled() or dial.exception()):
-                    dial.result()[0].close("the join ended")
 
     async def _dial_verifier(self, verifier: str) -> tuple[Connection, Challenge]:
         if verifier not in self._addresses.list_names():  # A concurrent join replaced the list.

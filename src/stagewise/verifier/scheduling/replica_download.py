@@ -23,7 +23,7 @@ class ReplicaDownload:
         self._write_task: asyncio.Task[None] | None = None
 
     def move_to_disk(self, expiry: int) -> None:
-        """No record names the blob, so garbage collection deletes it after attempt `expiry`."""
+        """No record names the blob. It is garbage after attempt `expiry`, once it is replaced."""
         self.blob_id = f"{expiry}-{self.replica_hash}"
         self._write_task = asyncio.create_task(self._write_blob(self.blob_id))
 
