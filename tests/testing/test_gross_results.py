@@ -1,5 +1,6 @@
 """One gross result evicts an attacker, and no worker that runs the honest program."""
 
+import numpy as np
 import pytest
 
 from stagewise.adversaries.base import WithheldResultError
@@ -7,12 +8,16 @@ from stagewise.adversaries.engine import AttackingEngine
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection import worker_states
 from stagewise.detection.gross.hand_offs import CHANNEL_COUNT, HandOffTest
+from stagewise.detection.gross.limits import FeatureSamples
 from stagewise.detection.state import decode_state
 from stagewise.detection.worker_states import BACKOFF_FACTOR
 from stagewise.protocol.worker import Forward, LinkSample, Tensors
+from stagewise.testing.harness.cases import Case
+from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.tasks import StageTasks
 from stagewise.worker.uploads import read_upload_part
 from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
+from tests.worker.test_gross_results import create_unreachable_limits
 
 FOUR_WORKERS = (
     *("local.workers_per_stage=4", "training.microbatch_count=16", "local.emulate_links=false"),
@@ -95,6 +100,50 @@ def test_p9_bit_that_flips_after_the_test_gives_one_strike(keys):
     attack = f"changed_bit,max_count=1,{keys}"
     result = run_attacks([attack], *FOUR_WORKERS, start_step=6, attempt_limit=8)
     assert (result.attempts_to_evict, result.corrupted_count) == ([], 0)
+
+
+def flip_one_bit(harness, keys):
+    """Return the highest strike count and the evictions after one worker has flipped one bit."""
+    spec = parse_attack_spec(f"changed_bit,max_count=1,{keys}")
+    harness.cluster.list_workers(spec.stage)[0].start_attack(spec, {})
+    harness.run_steps(harness.totals.step_count + 4)
+    return max(harness.totals.strike_counts), harness.totals.state.evictions
+
+
+@pytest.mark.parametrize(
+    "keys",
+    ["target=activation,stage=1", "target=input_gradient,stage=1", "target=loss,stage=2,bit=29"],
+)
+@pytest.mark.parametrize("relay_count", [0, 1])
+def test_p9_bit_that_flips_in_an_unusual_result_gives_one_strike(monkeypatch, keys, relay_count):
+    with create_harness(*FOUR_WORKERS, f"local.relays_per_stage={relay_count}") as harness:
+        monkeypatch.setattr(
+            FeatureSamples, "compute_limits", lambda *_: create_unreachable_limits()
+        )
+        harness.run_steps(2)
+        assert flip_one_bit(harness, keys) == (1, {})
+
+
+def test_p9_bit_that_flips_in_the_losses_of_alternating_data_gives_one_strike(tmp_path):
+    """The losses of the separators are below the limits, which are those of all tokens."""
+    tokens = np.random.default_rng(0).integers(ord("0"), ord("9") + 1, size=200_000)
+    tokens[1::2] = ord(",")
+    np.save(path := tmp_path / "tokens.npy", tokens.astype("<u2"))
+    overrides = "model.stage_count=2", "model.layer_count=2", f'data.sources=[{{path="{path}"}}]'
+    with create_harness(*FOUR_WORKERS, *overrides) as harness:
+        harness.run_steps(40)
+        assert flip_one_bit(harness, "target=loss,stage=1,bit=29") == (1, {})
+
+
+def test_p4_attacker_is_evicted_although_the_true_result_is_unusual(monkeypatch):
+    with create_harness(*FOUR_WORKERS) as harness:
+        monkeypatch.setattr(
+            FeatureSamples, "compute_limits", lambda *_: create_unreachable_limits()
+        )
+        harness.run_steps(2)
+        spec = parse_attack_spec(f"{GROSS_RESULTS[1]},{ONE_TRY}")
+        harness.cluster.list_workers(1)[0].start_attack(spec, {})
+        assert_final_strike(run_case(harness, Case("", (), 8)))
 
 
 class ScaledLaterChannels:

@@ -99,7 +99,7 @@ class AttackingEngine(Engine):
         results = [payload for reply in replies for payload in reply.payloads]
         payloads, digests = map(iter, self._forge_results(tasks, results))
         forged_replies = []
-        for task in tasks:
+        for task, reply in zip(tasks, replies, strict=True):
             task_payloads, task_digests = (
                 list(itertools.islice(items, len(task.microbatches)))
                 for items in (payloads, digests)
@@ -107,7 +107,9 @@ class AttackingEngine(Engine):
             if task.result_format == ResultFormat.DIGEST:
                 forged_replies.append(Tensors(task_digests))
             else:
-                forged_replies.append(format_results(self.codecs, task, task_payloads))
+                forged_replies.append(
+                    format_results(self.codecs, task, task_payloads, reply.word_sums)
+                )
         return forged_replies
 
     def _forge_upload(self, request: Upload) -> WeightGradient:

@@ -297,6 +297,8 @@ class Tensors(Message, frozen=True):
     """The reply to `Forward` and `Backward`: one result for each microbatch."""
 
     payloads: Annotated[list[bytes], msgspec.Meta(max_length=MAX_PAYLOAD_COUNT)]
+    word_sums: bytes = b""
+    """Those of each result, from before the worker's test. See `detection.gross.word_sums`."""
 
     def get_payload_size(self) -> int:
         return sum(map(len, self.payloads))

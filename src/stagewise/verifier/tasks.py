@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.uploads import UploadTest
+from stagewise.detection.gross.word_sums import WORD_SUMS_SIZE
 from stagewise.detection.worker_states import Origin
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.parts import Buffer
@@ -339,9 +340,10 @@ class StageTasks:
             self._decompressed_size += sum(map(len, reply.payloads))
         for index, work in enumerate(work_items):
             measured = reply.payloads[index], reply.magnitudes[index]
-            work.results[direction] = Result(
+            work.results[direction] = result = Result(
                 link.worker_id, reply.digests[index], origin, *measured, limits=request.limits
             )
+            result.word_sums = reply.word_sums[index * WORD_SUMS_SIZE :][:WORD_SUMS_SIZE]
             # An audit takes the operand from where the result is.
             if direction is Direction.FORWARD:
                 work.input = reply.operands[index]

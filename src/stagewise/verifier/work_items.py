@@ -64,6 +64,9 @@ class Result(Claim):
     """Those of its task."""
     is_gross: bool | None = None
     """None until a result of its worker is refuted."""
+    word_sums: bytes = b""
+    restored_digest: bytes | None = None
+    """That of the payload which `word_sums` restore, if `is_gross` and one word has changed."""
 
 
 @dataclass(eq=False, slots=True)

@@ -19,6 +19,7 @@ from stagewise import __version__
 from stagewise.config import CompressionConfig
 from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.uploads import UploadTest
+from stagewise.detection.gross.word_sums import compute_word_sums
 from stagewise.exact.selection import describe_backend
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
@@ -250,6 +251,7 @@ class Engine:
         self, tasks: Sequence[Forward | Backward], results: list[bytes]
     ) -> list[Tensors]:
         keys = [key for task in tasks for key in task.microbatches]
+        word_sums = iter([compute_word_sums(result) for result in results])
         if indices := self._find_gross_results(tasks[0], keys, results):
             task = replace(tasks[0], microbatches=[keys[index] for index in indices])
             digests = [compute_digest(results[index]) for index in indices]
@@ -259,7 +261,10 @@ class Engine:
         remaining = iter(results)
         return [
             format_results(
-                self.codecs, task, list(itertools.islice(remaining, len(task.microbatches)))
+                self.codecs,
+                task,
+                list(itertools.islice(remaining, len(task.microbatches))),
+                b"".join(itertools.islice(word_sums, len(task.microbatches))),
             )
             for task in tasks
         ]

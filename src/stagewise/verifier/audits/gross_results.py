@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import dataclasses
+import statistics
 from collections.abc import Sequence
 
 from stagewise.detection.gross import VERIFIER_TOLERANCE
 from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.limits import create_untrained_limits
 from stagewise.detection.gross.uploads import UploadTest
+from stagewise.detection.gross.word_sums import restore_payload
 from stagewise.protocol.payloads import get_content
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import EMPTY_DIGEST, Operands, compute_digest
@@ -16,7 +18,7 @@ from stagewise.relay.store import RelayError
 from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.upload_transfer import UploadTransfer
-from stagewise.verifier.work_items import Claim, UploadClaim, WorkItem, collect_operands
+from stagewise.verifier.work_items import Claim, Result, UploadClaim, WorkItem, collect_operands
 
 MAX_INLINE_COPY_PARAMETERS = 2**20
 SAMPLES_PER_ATTEMPT = 8
@@ -74,7 +76,11 @@ async def is_result_gross(
                     find_results, operands, [payload], result.limits
                 )
             )
-        return await tasks.hand_off_host.run_blocking(test.is_gross_throughout, *arguments)
+        if await tasks.hand_off_host.run_blocking(test.is_gross_throughout, *arguments):
+            result.restored_digest = await tasks.hand_off_host.run_blocking(
+                _compute_restored_digest, payload, result.word_sums
+            )
+            return True
     return False
 
 
@@ -89,9 +95,17 @@ def examine_upload(tasks: StageTasks, upload: UploadClaim) -> None:
 
 
 def evict_claimant(tasks: StageTasks, claim: Claim) -> None:
-    """`claim` must be gross, and have a `refutation`."""
+    """`claim` must be gross, and have a `refutation`. One changed word is a fault of memory."""
+    true_digest = statistics.mode(review.digest for review in claim.reviews.values())
+    if isinstance(claim, Result) and claim.restored_digest == true_digest:
+        return
     detail = f"{claim.refutation}; the released program withholds a result that far off"
     tasks.pool.strikes.add_strike(claim.worker_id, claim.origin, "gross", detail, is_final=True)
+
+
+def _compute_restored_digest(payload: bytes, word_sums: bytes) -> bytes | None:
+    restored = restore_payload(payload, word_sums)
+    return None if restored is None else compute_digest(restored)
 
 
 async def _examine_upload(tasks: StageTasks, upload: UploadClaim) -> None:
