@@ -59,7 +59,8 @@ class Experiment:
     def wait_for_full_strength(self) -> RunStatus:
         self._cluster.wait_until(
             lambda status: (
-                all(stage.owner == f"verifier-{stage.stage_index}" for stage in status.stages)
+                len({stage.owner for stage in status.stages}) == len(status.stages)
+                and not any("verifier-" in warning for warning in status.warnings)
                 and all(worker.state != "offline" for worker in status.workers)
             )
         )

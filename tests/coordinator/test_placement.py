@@ -1,3 +1,5 @@
+import pytest
+
 from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers, place_stages
 from stagewise.protocol.records import Placement
 from stagewise.protocol.trusted import Capacity
@@ -49,6 +51,32 @@ def test_backup_takes_over_and_the_stage_returns_when_home_is_stable():
 def test_standby_is_preferred_to_a_loaded_survivor():
     initial = compute_placements(3, (), ALL, [])
     assert get_owners(compute_placements(3, initial, ALL[1:], ALL[1:])) == [3, 1, 2]
+
+
+@pytest.mark.parametrize("lost_name", ALL)
+def test_returned_verifier_becomes_the_standby(lost_name):
+    initial, survivors = compute_placements(3, (), ALL, []), [n for n in ALL if n != lost_name]
+    failed_over = compute_placements(3, initial, survivors, survivors)
+    assert compute_placements(3, failed_over, ALL, ALL) == failed_over
+    for stage_index, placement in enumerate(failed_over):
+        survivors = [name for name in ALL if name != placement.owner]
+        placements = compute_placements(3, failed_over, survivors, survivors)
+        assert placements[stage_index].owner == lost_name
+
+
+def test_stage_returns_from_a_standby_that_shares_the_machine_of_another_owner():
+    machines = {**MACHINES, "verifier-3": "machine-0"}
+    initial = compute_placements(3, (), ALL, [], machines=machines)
+    failed_over = compute_placements(3, initial, SURVIVORS, SURVIVORS, machines=machines)
+    assert get_owners(failed_over) == [0, 3, 2]
+    assert compute_placements(3, failed_over, ALL, ALL, machines=machines) == initial
+
+
+def test_stage_returns_from_a_standby_that_it_has_outgrown():
+    initial = compute_placements(3, (), ALL, [])
+    failed_over = compute_placements(3, initial, SURVIVORS, SURVIVORS)
+    excess_stages = {("verifier-3", 1): "needs more disk space"}
+    assert compute_placements(3, failed_over, ALL, ALL, excess_stages=excess_stages) == initial
 
 
 def test_backup_is_on_another_machine():

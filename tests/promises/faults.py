@@ -135,11 +135,12 @@ def _run_phases(
 
 
 def _wait_for_full_strength(cluster: RecordedCluster, honest_workers: Sequence[str]) -> str:
-    """Wait until each stage is on its own verifier with all its workers. Return the leader."""
+    """Wait for all verifiers and workers, and a separate owner of each stage. Return the leader."""
     return cluster.wait_until(
         lambda status: (
             status.state == "training"
-            and all(stage.owner == f"verifier-{stage.stage_index}" for stage in status.stages)
+            and len({stage.owner for stage in status.stages}) == len(status.stages)
+            and not any("verifier-" in warning for warning in status.warnings)
             and all(find_worker(status, name).state != "offline" for name in honest_workers)
         )
     ).leader
@@ -159,7 +160,9 @@ def _choose_victim(
     if role == "etcd":
         # Each fault moves the leader on to the next endpoint.
         return f"etcd-{fault_index % len(cluster.config.cluster.etcd_endpoints)}"
-    return "verifier-1" if role == "verifier" else leader
+    if role == "verifier":
+        return cluster.wait_until(lambda status: status.state == "training").stages[1].owner
+    return leader
 
 
 def _start_attackers(cluster: RecordedCluster, names: Sequence[str]) -> None:

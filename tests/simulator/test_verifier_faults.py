@@ -151,7 +151,8 @@ def test_substitute_deletes_a_stage_after_handing_it_back(monkeypatch):
         assert await simulation._wait_until(lambda: path not in substitute.disk.files, 30)
         assert owner.disk.files[path] == backup.disk.files[path] == content
 
-    run_episode(run, lambda cluster: len(cluster.verifiers) == 3)
+    # A stage returns only if there is no standby.
+    run_episode(run, lambda cluster: len(cluster.verifiers) == len(cluster.stage_workers) == 3)
 
 
 def test_settings_beyond_the_memory_are_refused():

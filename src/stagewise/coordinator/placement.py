@@ -55,9 +55,11 @@ class PlacementPlan(NamedTuple):
 def place_stages(
     current: Sequence[Placement], footprints: Sequence[Footprint], cluster: ClusterView
 ) -> PlacementPlan:
-    """Move stages off unhealthy verifiers at once, and back once their default owner is stable.
+    """Move stages off unhealthy verifiers at once.
 
-    If the healthy verifiers cannot keep two copies, stages only move back.
+    Each move empties the pipeline, so stages return to their stable default holders only if that
+    spreads them more evenly, or a verifier lacks capacity. If the healthy verifiers cannot keep
+    two copies, stages only return.
     """
     names = list(cluster.machines)
     is_measured = bool(current) or None not in cluster.capacities.values()
@@ -71,16 +73,31 @@ def place_stages(
         for name, item in cluster.unwritable.items()
         if item.free_disk_bytes < stage_bytes
     }
-    if not has_holders and cluster.stable and full:
-        # Substitutes with full disks get space only by handing stages back.
+    # Substitutes with full disks get space only by handing stages back.
+    if uses_full_disks := bool(not has_holders and cluster.stable and full and current):
         capacities, stable = {**cluster.capacities, **full}, [*cluster.stable, *full]
-        cluster = replace(cluster, capacities=capacities, stable=stable, unwritable={})
-        return place_stages(current, footprints, cluster) if current else PlacementPlan((), {})
+        cluster = replace(cluster, capacities=capacities, stable=stable)
+        has_holders = has_one_copy or can_keep_two_copies(capacities, cluster.machines)
     if not has_holders or not is_measured:
         return PlacementPlan(tuple(current), {})
     default_owners = [names[index % len(names)] for index in range(len(footprints))]
     previous = current or [Placement(default_owner, None) for default_owner in default_owners]
-    return _Planner(previous, footprints, cluster).create_plan(default_owners)
+    returned = _Planner(previous, footprints, cluster, returns=True).create_plan(default_owners)
+    if uses_full_disks or cluster.excess_stages or returned.placements == tuple(current):
+        return returned
+    retained = _Planner(previous, footprints, cluster, returns=False).create_plan(default_owners)
+    # On a tie, `min` returns the first.
+    return min(retained, returned, key=lambda plan: _compute_plan_cost(plan, cluster.machines))
+
+
+def _compute_plan_cost(plan: PlacementPlan, machines: Mapping[str, str]) -> tuple[int, int, int]:
+    """Return the number of shortages, then the imbalance among verifiers and among machines."""
+    owners = [placement.owner for placement in plan.placements]
+    verifier_cost, machine_cost = (
+        sum(count**2 for count in Counter(keys).values())
+        for keys in (owners, map(machines.get, owners))
+    )
+    return len(plan.shortages), verifier_cost, machine_cost
 
 
 def can_place_without(
@@ -121,8 +138,14 @@ def find_machine_shortage(
 
 class _Planner:
     def __init__(
-        self, previous: Sequence[Placement], footprints: Sequence[Footprint], cluster: ClusterView
+        self,
+        previous: Sequence[Placement],
+        footprints: Sequence[Footprint],
+        cluster: ClusterView,
+        returns: bool,
     ) -> None:
+        """If `returns`, stages also leave healthy holders for their stable default holders."""
+        self._returns = returns
         self._previous = previous
         self._footprints = footprints
         self._cluster = cluster
@@ -134,7 +157,8 @@ class _Planner:
         cluster = self._cluster
         for stage_index, default_owner in enumerate(default_owners):
             if (
-                default_owner in cluster.stable
+                self._returns
+                and default_owner in cluster.stable
                 and self._find_owner_shortage(stage_index, default_owner) is None
             ):
                 self._owners[stage_index] = default_owner
@@ -154,8 +178,8 @@ class _Planner:
             (name for name in self._cluster.capacities if name != self._owners[stage_index]),
             key=lambda name: (
                 self._cluster.get_failure_rank(name),
-                name != default_owner,
                 loads[name],
+                name != default_owner,
                 name != backup,
             ),
         )
@@ -177,7 +201,8 @@ class _Planner:
             for name in (*names[start + 1 :], *names[:start])
             if name in cluster.capacities and can_keep_two_copies((owner, name), cluster.machines)
         ]
-        candidates.sort(key=lambda name: owner != default_owner and name != previous.backup)
+        keeps_backup = owner != default_owner or not self._returns
+        candidates.sort(key=lambda name: keeps_backup and name != previous.backup)
         candidates.sort(key=lambda name: name not in cluster.stable and name != previous.backup)
         candidates.sort(key=lambda name: name in cluster.recently_failed)
         if backup := self._select_candidate(stage_index, candidates, self._find_holder_shortage):
