@@ -21,17 +21,4 @@ A stage still stalls if its remaining workers are at most a third of its highest
 
 **Test:** `test_initial_members_commit_and_strike_after_any_turnover_of_visitors`.
 
-The same count stalled a stage of 7 that lost all workers: 3 moved in, and raised the quorum to 4 (`tests/simulator/test_rebalancing.py`). Moved workers are drawn at random, so they are a list of their own.
-
-## Moved colluders (open)
-
-A model tester showed what that list costs. Four of five honest workers went offline, and the coordinator moved two colluders in. They were two of seven members, committed 56 to 63 forged steps in each of three runs,
-and evicted the one live honest worker. The script fixed the draw by pinning all others. With a hostile tenth, both drawn workers are hostile in an estimated 1% of such outages. By reading, 0.6.0 has the same quorum of two.
-
-| Option | Result |
-|---|---|
-| Remove the list | No forgery. But 2 of 8 seeds of `test_rebalancing.py` then stall without any attack on the quorum, which 0.6.0 does not |
-| Keep it | The present state: `two_colluders_that_move_in` is an expected failure |
-| Remove it, and let the coordinator move as many workers as the raised quorum needs | Not tried, and probably right. The planner counts the shortage before the moves raise the quorum |
-
-A worker that returns to its own stage also counts as drawn, although that move is not random. No property test passes `drawn_ids`.
+The same count stalled a stage of 7 that lost all workers: 3 moved in, and raised the quorum to 4 (`tests/simulator/test_rebalancing.py`). Moved workers are drawn at random, so they are a list of their own. That list [let two colluders commit](moved-colluders-are-a-quorum.md), and is gone.

@@ -317,6 +317,30 @@ def test_donor_that_has_shrunk_to_three_workers_can_spare_one():
     assert run.count_workers() == list(map(run.count_required_workers, range(3))) == [2, 2, 2]
 
 
+@pytest.mark.parametrize("donor_count", [3, 4])
+def test_stalled_stage_gets_its_raised_quorum_from_smaller_donors(donor_count):
+    """Stage 0 has 15 absent members, so 8 must move in. Each donor has 5 members."""
+    run, evidence = RunWithMembers(1 + donor_count, 15), Evidence("operator", 0, 0, 0.0, 0.0, "")
+    evicted_ids = [key for key in range(15, 15 + 15 * donor_count) if key % 15 >= 5]
+    run.state.apply(Eviction(tuple(EvictionDecision(key, evidence) for key in evicted_ids)))
+    run.remove_workers([*range(15), *evicted_ids])
+    for _ in range(20):
+        run.advance_time(100)
+    assert run.count_workers()[0] == run.count_required_workers(0) == 8
+    assert min(run.count_workers()) >= 2
+
+
+def test_donor_keeps_its_quorum_although_the_raised_one_needs_another_worker():
+    """Both 3 of 10 members and 2 of 6 can be a hostile third."""
+    run, evidence = RunWithMembers(2, 7), Evidence("operator", 0, 0, 0.0, 0.0, "")
+    run.state.apply(Eviction((EvictionDecision(7, evidence),)))
+    run.remove_workers(range(8))
+    for _ in range(20):
+        run.advance_time(100)
+    assert run.count_workers() == [3, 3]
+    assert list(map(run.count_required_workers, range(2))) == [4, 3]
+
+
 def test_outage_of_another_stage_does_not_lower_the_quorum_of_a_donor():
     run = RunWithMembers(2, 6)
     for _ in range(200):

@@ -169,7 +169,7 @@ def test_described_risk_follows_the_settings(settings, worker_count, expected_te
 )
 def test_p7_two_of_four_live_workers_give_no_strike(digests, violator_ids, outvoted_ids):
     vote = create_vote(digests, 4, violator_ids)
-    vote = vote._replace(quorum=vote.quorum._replace(live_count=4))
+    vote = vote._replace(quorum=vote.quorum._replace(live_ids=frozenset(range(4))))
     assert vote.decide_claim() == (False, outvoted_ids)
 
 

@@ -78,6 +78,13 @@ def was_quorum_before_turnover(members, hostile_ids):
     )
 
 
+def limit_colluders(members, hostile_ids):
+    """Return `hostile_ids` without the first ones, until they were no quorum before turnover."""
+    while was_quorum_before_turnover(members, hostile_ids):
+        hostile_ids = hostile_ids - {min(hostile_ids)}
+    return hostile_ids
+
+
 def assert_no_damage(vote, hostile_ids):
     decision = vote.decide_claim()
     assert not decision.is_confirmed or vote.digests[vote.claimant_id] == TRUE_DIGEST, vote
@@ -95,11 +102,11 @@ def test_hostile_third_of_up_to_32_workers_neither_forges_nor_strikes(seed):
         shuffled_ids = generator.sample(worker_ids, len(worker_ids))
         # The colluders are the first workers, the last ones, or any.
         order = generator.choice([worker_ids, worker_ids[::-1], shuffled_ids])
-        hostile_ids = set(order[: len(order) // 3])
+        hostile_ids = limit_colluders(members, set(order[: len(order) // 3]))
         honest_ids = set(worker_ids) - hostile_ids
         live_ids = hostile_ids | slow_ids.intersection(worker_ids)
         live_ids |= draw_subset(generator, honest_ids) if generator.random() < 0.7 else set()
-        if live_ids and not was_quorum_before_turnover(members, hostile_ids):
+        if live_ids:
             quorum = create_quorum(
                 members, live_ids, live_ids - slow_ids, generator.choice([0, 20])
             )
@@ -115,8 +122,7 @@ def test_ten_colluders_neither_forge_nor_strike_among_more_than_32_members(seed)
         if len(members := draw_members(generator, 150)) > 32:
             worker_ids = [member.worker_id for member in members]
             hostile_ids = set(generator.choice([worker_ids[:10], worker_ids[-10:]]))
-            if was_quorum_before_turnover(members, hostile_ids):
-                continue
+            hostile_ids = limit_colluders(members, hostile_ids)
             live_ids = hostile_ids | set(generator.sample(worker_ids, generator.randint(0, 12)))
             quorum = create_quorum(members, live_ids, live_ids)
             digests = draw_digests(generator, live_ids, hostile_ids)
@@ -132,9 +138,13 @@ def test_minority_of_the_live_voters_neither_strikes_nor_overrules(seed):
         members = draw_members(generator, generator.choice([8, 32, 100]))
         live_ids = draw_subset(generator, [member.worker_id for member in members], min_count=1)
         hostile_ids = set(sorted(live_ids)[: (len(live_ids) - 1) // 2])
-        quorum = create_quorum(members, live_ids, live_ids)
+        # The other colluders return during the attempt.
+        opening_ids = live_ids - hostile_ids | draw_subset(generator, hostile_ids)
+        opening_ids = generator.choice([live_ids, opening_ids])
+        quorum = create_quorum(members, opening_ids, opening_ids)
+        voter_ids = set(filter(quorum.is_voter, live_ids))
         for vote in iterate_votes(
-            generator, quorum, draw_digests(generator, live_ids, hostile_ids)
+            generator, quorum, draw_digests(generator, voter_ids, hostile_ids)
         ):
             if TRUE_DIGEST in vote.digests.values():
                 assert_no_damage(vote, hostile_ids)
@@ -148,6 +158,15 @@ def test_slow_majority_is_asked_about_a_claim_of_the_initial_members():
         quorum = create_quorum(members, set(range(2 * colluder_count)), colluder_ids)
         vote = Vote(0, dict.fromkeys(colluder_ids, FORGED_DIGEST), 10, quorum)
         assert vote.count_missing_digests() > 0 and not vote.can_omit_slow_voters()
+
+
+def test_colluders_that_return_during_an_attempt_are_no_majority():
+    """Three of seven members collude, and two of them are absent when the attempt opens."""
+    quorum = create_quorum(create_initial_members(range(7), 0), {0, 3, 4, 5, 6}, {0})
+    digests = dict.fromkeys(range(3), FORGED_DIGEST)
+    assert not Vote(0, digests, 10, quorum).can_omit_slow_voters()
+    assert_no_damage(Vote(0, digests | {3: TRUE_DIGEST}, 10, quorum), {0, 1, 2})
+    assert_no_damage(Vote(3, digests | {3: TRUE_DIGEST}, 10, quorum), {0, 1, 2})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live majority overrules a digest")

@@ -20,6 +20,10 @@ from stagewise.testing.simulator.world import ViolationError
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
+MIN_HONEST_COUNT = 3 + 4
+"""The quorums of a single donor, and of a stage whose 7 members are absent. With fewer workers,
+one of the two must stall, so the donor gets a newcomer."""
+
 
 def create_unpinned_scenario(generator, rebalance_seconds=2.0):
     scenario = create_scenario(generator)
@@ -43,6 +47,9 @@ class RebalancingSimulation(simulation.Simulation):
                 self.cluster.workers.remove(machine)
                 self.cluster.machines.remove(machine)
         await self._overlap_faults()
+        honest_names = {item.name for item in self.cluster.workers} - self.cluster.attacks.keys()
+        for _ in range(len(honest_names), MIN_HONEST_COUNT):
+            self.cluster.add_worker(self.scenario, int(not stage_index))
         await self.require_commits(6)
 
     def disconnect_workers(self, _):

@@ -196,17 +196,27 @@ def test_moved_worker_is_a_member_until_a_newcomer_replaces_it():
         assert stage.select_quorum(live_ids)[:3] == (30, 11, 11)
 
 
-def test_workers_that_move_in_need_only_the_quorum_of_the_attendance():
-    stage = Stage(7)
-    stage.ledger.apply(Rebalance(tuple(WorkerMove(key, 0, b"") for key in range(120, 123))))
-    assert stage.can_commit(range(120, 123)) and not stage.can_commit([7, 120, 121])
+@pytest.mark.parametrize("initial_count", range(2, 23))
+def test_workers_that_move_in_are_a_quorum_only_above_a_third(initial_count):
+    stage = Stage(initial_count)
+    for count in range(1, 13):
+        stage.ledger.apply(Rebalance((WorkerMove(119 + count, 0, b""),)))
+        is_quorum = count > 1 and 3 * count > min(initial_count + count, 32)
+        assert stage.can_commit(range(120, 120 + count)) == is_quorum
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="moved workers are a list")
 def test_two_colluders_that_move_in_are_no_quorum_of_seven():
     stage = Stage(5)
     stage.ledger.apply(Rebalance(tuple(WorkerMove(key, 0, b"") for key in (120, 121))))
     assert not stage.can_commit([120, 121])
+
+
+def test_colluders_that_move_back_are_no_quorum_of_seven():
+    stage = Stage(5)
+    stage.commit_steps([0, 1, 2, 5, 6])
+    stage.move_workers([5, 6])
+    stage.ledger.apply(Rebalance(tuple(WorkerMove(key, 0, b"") for key in (5, 6))))
+    assert not stage.can_commit([5, 6])
 
 
 def test_hostile_third_is_no_quorum_after_moves():

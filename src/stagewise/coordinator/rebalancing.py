@@ -275,8 +275,12 @@ def _can_donate(
     if donor is target or donor.usable_ids.isdisjoint(large_ids):
         return False
     if target.is_stalled:
+        # Each arrival can raise the target's quorum, so it may need more than a donor keeps.
+        timely_count = target.live_count - target.overdue_count
+        if timely_count < target.min_count and donor.exceeds_quorum:
+            return True
         # A larger target waits only for its downloads.
-        is_larger = donor.live_count >= target.live_count - target.overdue_count
+        is_larger = donor.live_count >= timely_count
         # A donor goes below its quorum only if the run has shrunk, and not for an outage.
         is_reachable = bool(target.usable_ids) and not target.expected_count
         can_shrink = is_reachable and donor.is_complete and len(donor.usable_ids) > target.min_count

@@ -56,13 +56,13 @@ class Quorum(NamedTuple):
     trusted_ids: frozenset[int] = frozenset()
     """Empty unless too few voters are live. One of these then confirms each result."""
     earlier_lists: tuple[EarlierList, ...] = ()
-    live_count: int = 0
-    """The voters that could take a task at the start of the attempt."""
+    live_ids: frozenset[int] = frozenset()
+    """The voters that could take a task at the start of the attempt. If empty, it is unknown."""
 
     @property
     def majority_count(self) -> int:
         """Fewer voters neither give a strike nor overrule a digest."""
-        return self.live_count // 2 + 1
+        return len(self.live_ids) // 2 + 1
 
     @property
     def decisive_count(self) -> int:
@@ -110,12 +110,8 @@ def select_quorum(
     connected_ids: Set[int],
     live_ids: Set[int],
     config: VerificationConfig,
-    drawn_ids: Set[int] = frozenset(),
 ) -> Quorum:
-    """Return the quorum of `assigned_ids`. The other members have moved to another stage.
-
-    `drawn_ids` were moved here at random, so they alone need only the quorum of the attendance.
-    """
+    """Return the quorum of `assigned_ids`. The other members have moved to another stage."""
     live_ids, connected_ids = live_ids & assigned_ids, connected_ids & assigned_ids
     member_ids = {member.worker_id for member in members}
     # Turnover and slow newcomers add voters without raising the attendance. They raise the quorum
@@ -124,14 +120,11 @@ def select_quorum(
     voter_ids = frozenset(member_ids & assigned_ids | live_ids)
     member_count = max(count_members(members), min(len(voter_ids), MAX_SAFE_MEMBER_COUNT))
     full = compute_quorum(member_count, len(connected_ids), config)._replace(
-        voter_ids=voter_ids, live_count=len(live_ids)
+        voter_ids=voter_ids, live_ids=frozenset(live_ids)
     )
     attendance_size = _compute_size(max(count_members(members), len(connected_ids)))
     moved_ids = member_ids - assigned_ids
-    short_lists = [*_iterate_prefixes(members), (frozenset(drawn_ids), attendance_size)]
-    return _add_earlier_lists(
-        full, members, moved_ids, live_ids, short_lists, attendance_size, config
-    )
+    return _add_earlier_lists(full, members, moved_ids, live_ids, attendance_size, config)
 
 
 def _add_earlier_lists(
@@ -139,7 +132,6 @@ def _add_earlier_lists(
     members: Sequence[Member],
     moved_ids: Set[int],
     live_ids: Set[int],
-    short_lists: Iterable[tuple[frozenset[int], int]],
     attendance_size: int,
     config: VerificationConfig,
 ) -> Quorum:
@@ -147,7 +139,7 @@ def _add_earlier_lists(
 
     `moved_ids` were drawn at random. If too few members remain for `full`, they are a list too.
     So are all voters together, if workers that still download the weights have raised `full.size`.
-    A quorum of one of `short_lists` also needs `attendance_size`, which turnover does not raise.
+    `attendance_size` exceeds a third of the highest attendance, which turnover does not raise.
     """
     honest_count = len(live_ids) - math.ceil(full.member_count / 10)
     if honest_count >= full.size:
@@ -161,7 +153,7 @@ def _add_earlier_lists(
     ]
     lists += [
         EarlierList(frozenset(live_ids), max(size, min_count, attendance_size), listed_ids, size)
-        for listed_ids, size in short_lists
+        for listed_ids, size in _iterate_prefixes(members)
         if len(listed_ids & live_ids) >= size
     ]
     remaining_ids = frozenset(member.worker_id for member in members) - moved_ids

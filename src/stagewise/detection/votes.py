@@ -55,6 +55,17 @@ class Vote(NamedTuple):
         return is_repeated and not self.quorum.trusted_ids.isdisjoint(self.digests)
 
     @property
+    def _live_count(self) -> int:
+        """A member that has returned during the attempt and sent a digest is live too."""
+        if not (live_ids := self.quorum.live_ids):
+            return 0
+        return len(live_ids) + sum(map(self.quorum.is_voter, self.digests.keys() - live_ids))
+
+    @property
+    def majority_count(self) -> int:
+        return self._live_count // 2 + 1
+
+    @property
     def is_disputed(self) -> bool:
         return len(set(self.digests.values())) > 1
 
@@ -68,7 +79,7 @@ class Vote(NamedTuple):
         digest, count, rival_count = self._rank_credible_digests()
         return max(
             max(self.quorum.size, self.quorum.required_count, rival_count + MIN_LEAD) - count,
-            self.quorum.majority_count - self._count_senders(digest),
+            self.majority_count - self._count_senders(digest),
         )
 
     def can_omit_slow_voters(self) -> bool:
@@ -77,7 +88,7 @@ class Vote(NamedTuple):
         Those that then stay silent prevent no confirmation by a quorum.
         """
         voter_count = sum(map(self.quorum.is_voter, self.digests))
-        is_sufficient = self.quorum.trusted_ids or voter_count >= self.quorum.majority_count
+        is_sufficient = self.quorum.trusted_ids or voter_count >= self.majority_count
         return bool(is_sufficient or self.is_disputed) and self.decide_claim().is_decided
 
     def decide_claim(self) -> Decision:
@@ -97,14 +108,14 @@ class Vote(NamedTuple):
         bonus_count = self.is_violation and count == 1 and is_pair
         sender_count = self._count_senders(digest)
         # A violation also decides a tie. It never helps a minority.
-        decides_tie = self.is_violation and 2 * sender_count == quorum.live_count
-        has_majority = decides_tie or sender_count + bonus_count >= quorum.majority_count
+        decides_tie = self.is_violation and 2 * sender_count == self._live_count
+        has_majority = decides_tie or sender_count + bonus_count >= self.majority_count
         if has_majority and count + bonus_count >= quorum.size > rival_count:
             outvoted_ids = frozenset(key for key, item in digests.items() if item != digest)
             if digests.keys() - outvoted_ids <= self.struck_ids:
                 outvoted_ids &= self.struck_ids | (supporter_ids if self.is_violation else set())
             return Decision(is_supported and digest == claim, outvoted_ids)
-        majority_count = max(quorum.majority_count, len(opponent_ids) + 1)
+        majority_count = max(self.majority_count, len(opponent_ids) + 1)
         return Decision(is_supported and self._count_senders(claim) >= majority_count)
 
     def _count_senders(self, digest: bytes | None) -> int:

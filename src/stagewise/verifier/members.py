@@ -23,7 +23,6 @@ class StageMembers:
         self._config = config
         self._members: list[Member] = []
         self._assigned_ids = frozenset[int]()
-        self._drawn_ids = frozenset[int]()
         self.trusted_ids = frozenset[int]()
         self._commit_count = 0
 
@@ -39,9 +38,6 @@ class StageMembers:
         stage_index = self._stage_index
         self._commit_count = ledger.committed_step_count + ledger.discarded_step_count
         self._assigned_ids = frozenset(ledger.list_assigned_workers(stage_index))
-        self._drawn_ids = frozenset(
-            key for key in self._assigned_ids if ledger.workers[key].first_stage_index is not None
-        )
         self.trusted_ids = self._assigned_ids.intersection(ledger.trusted_invitations.values())
         if stored is None and stage_index in ledger.inherited_members:
             stored = list(map(Member._make, ledger.inherited_members[stage_index]))
@@ -63,9 +59,7 @@ class StageMembers:
     ) -> Quorum:
         """Return the quorum of the next attempt. `live_ids` are those that can take a task."""
         members = self._record_attendance(live_ids, prompt_ids)
-        quorum = select_quorum(
-            members, self._assigned_ids, connected_ids, live_ids, self._config, self._drawn_ids
-        )
+        quorum = select_quorum(members, self._assigned_ids, connected_ids, live_ids, self._config)
         trusted_ids = (self.trusted_ids & live_ids) - suspended_ids
         if trusted_ids and not quorum.can_confirm(live_ids):
             return quorum._replace(
