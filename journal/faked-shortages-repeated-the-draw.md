@@ -37,6 +37,20 @@ small set. Most such stages have 35 to 40 members, where a forgery also needs al
 - That the choice of donors caused the rest. All variants are within the noise.
 - Untried: a worker that moves for capacity votes only once the workers that it replaces have been absent for long. A stall needs two thirds of a stage absent, so a hostile third cannot fake one. But with 10 auditors, a worker without a vote adds almost no capacity.
 
+## A second attempt: moved workers go home
+
+A moved worker returned to its own stage as soon as that had 2 less capacity than its host, so that no shortage could build on the last one. This was a patch of the planner only, and is not committed.
+The runs have 16 × 30 workers, a random tenth hostile, and 200 shortages, each in a stage with at least 4 attackers. The stages are counted at the moment when the attackers are back.
+
+| Of 100 runs | Over a third of a stage | Over 10 votes | Moves in a run |
+|---|--:|--:|--:|
+| Today | 4 | 6 | 342 |
+| With the return | 1 | 2 | 901 |
+
+The gain is near the noise, and costs 2.6 times the downloads. It cannot reach chance either: `h` absent attackers bring about `h` workers, and vote beside them on their return.
+A rough binomial estimate of that floor is 2% for any of 16 stages. Only one design avoids it: a worker that has been replaced gets its vote back only once its replacement has left.
+An absent attacker could then at best be exchanged for another. That needs a new ledger record and two downloads for each honest absence, and is not built.
+
 **Cost.** About 30 bytes in each enrolment. Workers of earlier releases are ranked by their invitation's ID alone.
 
 **Tests.** `bring_no_new_draws` in `tests/coordinator/test_rebalancing.py` had 37 wins of 40 before, and allows 2. `gain_no_further_vote` is expected to fail. The tests of the draw's uniformity now give their seed to the workers' keys.

@@ -46,6 +46,9 @@ tell them apart. Attackers that keep `c` constant from the start, or raise it sl
 A check could read the gains' size. To reject `W`'s results and accept `W'`'s, it must predict the update from the weights. The product of the operator norms is only an upper bound,
 so it says nothing against `c < 1`. An estimate that is tight for every checkpoint and input is the pass.
 
+A second model, which did not write this argument, compared its table with every use of the replica in `detection/` and `verifier/attempt/inspection.py`, and found no further read.
+The test for gross results reads weights too, but only after a quorum has refuted a result, which a stage of only attackers never does. The argument holds within its stated limit.
+
 ## Forged uploads without audits: no twin
 
 `null_space_is_rejected` and `unaudited_backdoor` need `audit_fraction = 0`. The default of 1 commits none of their forgeries.

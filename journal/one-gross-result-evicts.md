@@ -105,8 +105,7 @@ The verifier measures 8 microbatches in each attempt, and copies the channels on
 - These get ordinary strikes: a doubled result where honest sizes vary as much, an upload from a few steps ago whose slope is near 1, a hand-off before a restarted verifier has 8 samples,
   anything but zeros and non-finite values in a probe, a task that replaces a late one, a late upload, and an upload beside a wrong hand-off of the same share.
   Next: store the samples with the baselines, learn limits for probes, and normalize the last stage's gradient by its losses.
-- A fault that gives the same gross bits on both back ends, and spares the self-test, evicts at once. So can a change of an operand before both computations, and a later flipped bit in a result that is honestly gross.
-  Comparing the payload with the quorum's own bytes would close the last two, and the case of the true digest. That is the next step.
+- A fault that gives the same gross bits on both back ends, and spares the self-test, evicts at once. So can a change of an operand before both computations.
 - A model tester found three more ways out: corrupt only the channels from 128 on, withhold the last part of an outvoted upload, or send a whole upload late, which gives no strike at all.
 - A neighbour that crafts operands within the limits can cause repetitions, until its own third strike. A late upload is not excused.
 - Attackers that are a majority of a stage's live voters evict an honest worker for one unusual result, and not in five attempts.
@@ -115,5 +114,4 @@ The verifier measures 8 microbatches in each attempt, and copies the channels on
 
 **Tests.** `tests/testing/test_gross_results.py`, `tests/worker/test_gross_results.py`, and the former expected failures in `test_probation.py` and `test_omitted_probes.py`.
 
-**Open:** on a CSV file of single digits, one flipped exponent bit in a loss evicted an honest worker in 2 of 2 runs of a model tester. By reading, `is_gross_throughout` compares each half of the tokens
-with limits from whole results, and the unchanged half has only separators. Comparing the payload with the quorum's bytes would end this kind.
+A flipped bit in a result that is gross or half gross [no longer evicts](flipped-bit-in-a-gross-result.md).

@@ -226,6 +226,13 @@ def test_hostile_third_is_no_quorum_after_moves():
     assert not stage.can_commit(range(9))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="those that remain are a list")
+def test_two_colluders_that_remain_in_a_shrunken_donor_are_no_quorum_of_six():
+    stage = Stage(6)
+    stage.move_workers(range(2, 6))
+    assert not stage.can_commit([0, 1])
+
+
 def test_guest_has_no_vote_and_lowers_no_quorum():
     stage = Stage()
     stage.ledger.apply(Rebalance((WorkerMove(0, 0, b"", 1), WorkerMove(120, 0, b"", 1))))

@@ -16,7 +16,8 @@ WORD_SUMS_SIZE = SUMS_FORMAT.size
 
 def compute_word_sums(payload: bytes) -> bytes:
     """Return the sum of the words, and the sum of their prefix sums, both modulo 2**64."""
-    prefix_sums = _split_words(payload).cumsum(dtype=np.uint64)
+    prefix_sums = _split_words(payload).astype(np.uint64)
+    prefix_sums.cumsum(out=prefix_sums)
     return SUMS_FORMAT.pack(prefix_sums[-1:].sum(), prefix_sums.sum())
 
 
