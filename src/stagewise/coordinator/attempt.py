@@ -106,23 +106,25 @@ class Attempt:
         self._phase_seconds: dict[str, float] = {}
         self.start_time = self._phase_start_time = asyncio.get_running_loop().time()
 
-    async def run_flow(self) -> None:
-        """Run and seal both passes. Earlier attempts may still be open."""
+    async def run_flow(self, predecessor: asyncio.Future[None] | None) -> None:
+        """Run and seal both passes. Then wait until `predecessor` has ended, or a holder fails."""
         try:
             self._seal = await self._seal_microbatches()
+            self._end_phase("flow")
+            if predecessor is not None and not predecessor.done():
+                await self._caller.wait_unless_failed(predecessor, self._stage_indices)
         except AttemptRefusedError as error:
             self.refusal = error.stall
             # A fault refuses all open attempts, whose audits must not wait for each other.
             self._audit_outcome = await self._finish_audits()
-        self._end_phase("flow")
 
     async def commit_or_refuse(self) -> None:
         """Append the attempt's record. All earlier attempts must have ended."""
-        if (seal := self._seal) is None:
-            assert self.refusal is not None
+        if self.refusal is not None:
             return await self._refuse_attempt(self.refusal)
+        assert self._seal is not None
         try:
-            while not await self._try_commit(seal):
+            while not await self._try_commit(self._seal):
                 pass
         except AttemptRefusedError as error:
             self._has_too_few = isinstance(error, _TooFewAdmittedError)

@@ -102,6 +102,8 @@ class Leader:
             ledger, host.random, self._list_stage_reports, host.get_unix_time
         )
         self._refusal_count = 0
+        self._failover_attempt_count = 0
+        """The attempts that were opened before this term's last failover."""
         self._retry_time = 0.0
         self._attempt_end_time = asyncio.get_running_loop().time()
         self._window = AttemptWindow(self._record_attempt_end)
@@ -239,8 +241,7 @@ class Leader:
 
     def _list_unmeasured_holders(self) -> list[str]:
         """A failed holder's stages move, so its unknown capacity blocks nothing for long."""
-        holders = {name for item in self._ledger.state.placements for name in item.holders}
-        return sorted(holders - self._health.last_capacities.keys())
+        return sorted(self._list_holders() - self._health.last_capacities.keys())
 
     def _can_apply_pending_config(self) -> bool:
         return self._pending_config is not None and not (
@@ -268,9 +269,13 @@ class Leader:
             if (depth := compute_depth(training, plan.id.step)) > 1:
                 # Attempts that start together would compete for the same links at every stage.
                 seconds = estimate_min_attempt_seconds(state.recent_steps)
-                await self._window.wait_until_empty(MIN_SPACING_FRACTION * seconds / depth)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(MIN_SPACING_FRACTION * seconds / depth):
+                        await self._health.wait_until(lambda: not self._window.can_commit)
 
     def _record_attempt_end(self, refusal: Stall | None) -> None:
+        if self._ledger.state.attempt_count <= self._failover_attempt_count:
+            refusal = _add_failover_suffix(refusal)
         self._refusal, self._refusal_count = refusal, self._refusal_count + 1 if refusal else 0
         now = self._attempt_end_time = asyncio.get_running_loop().time()
         if refusal is not None:
@@ -313,15 +318,19 @@ class Leader:
         await self._ledger.append(Assignment(placements))
         if is_failover:
             self._window.end_recovery()
-        if is_failover and (refusal := self._refusal) is not None:
-            cause = refusal.cause.removesuffix(FAILOVER_SUFFIX) + FAILOVER_SUFFIX
-            self._refusal = Stall(refusal.stage_index, cause)
+            self._failover_attempt_count = self._ledger.state.attempt_count + len(self._window)
+            self._refusal = _add_failover_suffix(self._refusal)
         self._required_ledger_length = self._ledger.state.length
 
     def _can_proceed(self) -> bool:
-        """A record that changes what attempts depend on waits until none is open."""
-        if self.deferred_records or self._can_apply_pending_config() or self._find_new_placements():
+        """A record that changes what attempts depend on waits until none is open.
+
+        A failover is earlier, so that the stage's load overlaps the audits of the refused attempts.
+        """
+        if self.deferred_records or self._can_apply_pending_config():
             return not self._window
+        if self._find_new_placements():
+            return not (self._window.can_commit if self._has_faulty_holder() else self._window)
         if self._create_initialization() or self._create_snapshot_record():
             return True
         if self._registry.has_due_moves:
@@ -357,8 +366,16 @@ class Leader:
 
     def _find_failover_placements(self) -> tuple[Placement, ...] | None:
         """Like `_find_new_placements`, but only while a holder of a stage has a fault."""
-        holders = (name for item in self._ledger.state.placements for name in item.holders)
-        return self._find_new_placements() if any(map(self._health.find_fault, holders)) else None
+        return self._find_new_placements() if self._has_faulty_holder() else None
+
+    def _list_holders(self) -> set[str]:
+        return {name for item in self._ledger.state.placements for name in item.holders}
+
+    def _has_faulty_holder(self) -> bool:
+        return any(map(self._health.find_fault, self._list_holders()))
+
+    def _has_disconnected_holder(self) -> bool:
+        return None in map(self._health.get_report, self._list_holders() & self._machines.keys())
 
     def _is_ready(self) -> bool:
         state = self._ledger.state
@@ -461,6 +478,8 @@ class Leader:
             self._health.ledger_length = self._ledger.state.length
             self._health.activity = self._describe_activity()
             self._registry.update_census(self._config)
+            if self._has_disconnected_holder():  # It may restart, and keep its stages.
+                self._window.end_recovery()
             with contextlib.suppress(RunEndedError):  # The next phase does both.
                 if not self._window:  # An open attempt records evictions where they refuse no step.
                     await self.strikes.record_due_evictions()
@@ -477,3 +496,9 @@ class Leader:
         stall = self.find_stalls()[0]
         location = "the run" if stall.stage_index is None else f"stage {stall.stage_index}"
         return f"waiting for {location}: {hide_private_text(stall.cause, self._peers.cluster)}"
+
+
+def _add_failover_suffix(refusal: Stall | None) -> Stall | None:
+    if refusal is None:
+        return None
+    return Stall(refusal.stage_index, refusal.cause.removesuffix(FAILOVER_SUFFIX) + FAILOVER_SUFFIX)

@@ -46,18 +46,26 @@ class StageCaller:
     ) -> list[Reply]:
         """Return all replies. A failed call, or a failed holder of a stage, refuses the attempt."""
         calls = [asyncio.ensure_future(self._call_stage(item, reply_type)) for item in requests]
-        watching = asyncio.ensure_future(self._watch_holders(requests))
         replies = asyncio.gather(*calls)
         try:
-            outcomes: list[asyncio.Future[Any]] = [replies, watching]
-            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
-            if not replies.done():
-                raise watching.result()
+            await self.wait_unless_failed(replies, [item.stage_index for item in requests])
             return replies.result()
         finally:
             replies.add_done_callback(lambda future: future.cancelled() or future.exception())
-            for task in (*calls, watching):
-                task.cancel()
+            for call in calls:
+                call.cancel()
+
+    async def wait_unless_failed(
+        self, future: asyncio.Future[Any], stage_indices: Sequence[int]
+    ) -> None:
+        """Return once `future` is done. A failed holder of one of the stages refuses the attempt."""
+        watching = asyncio.ensure_future(self._watch_holders(stage_indices))
+        try:
+            await asyncio.wait([future, watching], return_when=asyncio.FIRST_COMPLETED)
+            if not future.done():
+                raise watching.result()
+        finally:
+            watching.cancel()
 
     async def call_reachable_stages(
         self, requests: Sequence[StageMessage], default: Reply
@@ -95,9 +103,9 @@ class StageCaller:
         finally:
             self.pending_requests.pop(request.stage_index, None)
 
-    async def _watch_holders(self, requests: Sequence[StageMessage]) -> AttemptRefusedError:
+    async def _watch_holders(self, stage_indices: Sequence[int]) -> AttemptRefusedError:
         def find_refusal() -> AttemptRefusedError | None:
-            placements = {item.stage_index: self._placements[item.stage_index] for item in requests}
+            placements = {index: self._placements[index] for index in stage_indices}
             holders = [(index, placement.owner) for index, placement in placements.items()]
             holders += [(index, item.backup) for index, item in placements.items() if item.backup]
             for stage_index, name in holders:

@@ -26,6 +26,8 @@ class AttemptWindow:
         self._attempts: deque[Attempt] = deque()
         self._last_end: asyncio.Future[None] | None = None
         self._commits_since_refusal = math.inf
+        self._recovered_attempts: set[Attempt] = set()
+        """The open attempts whose refusals do not limit the window."""
         self._last_measuring_attempt: Attempt | None = None
 
     def __len__(self) -> int:
@@ -41,12 +43,21 @@ class AttemptWindow:
 
         An attempt after a refusal thus sees its strikes, and a fault that recurs refuses few.
         """
-        has_failed_attempt = any(attempt.refusal is not None for attempt in self._attempts)
+        attempts = (item for item in self._attempts if item not in self._recovered_attempts)
+        has_failed_attempt = any(attempt.refusal is not None for attempt in attempts)
         return has_failed_attempt or len(self) > self._commits_since_refusal
 
+    @property
+    def can_commit(self) -> bool:
+        """False if each open attempt is refused, and only waits for its audits or its record."""
+        return any(attempt.refusal is None for attempt in self._attempts)
+
     def end_recovery(self) -> None:
-        """The cause of the refusals is gone, so the window may fill without waiting for commits."""
-        self._commits_since_refusal = math.inf
+        """A lost verifier explains the refusals until now, and those of the open attempts.
+
+        New attempts may thus overlap their audits, and fill the window without waiting for commits.
+        """
+        self._commits_since_refusal, self._recovered_attempts = math.inf, set(self._attempts)
 
     def plan_attempt(
         self, state: LedgerState, config: RunConfig, typical_uplink: float | None
@@ -81,20 +92,19 @@ class AttemptWindow:
         self._attempts.append(attempt)
         self._last_end = group.create_task(self._run_attempt(attempt, self._last_end))
 
-    async def wait_until_empty(self, timeout_seconds: float) -> None:
-        """Return once the open attempts have ended, or after `timeout_seconds`."""
-        if self._last_end is not None:
-            await asyncio.wait([self._last_end], timeout=timeout_seconds)
-
     async def _run_attempt(
         self, attempt: Attempt, predecessor: asyncio.Future[None] | None
     ) -> None:
-        await attempt.run_flow()
+        await attempt.run_flow(predecessor)
         if predecessor is not None:
             await asyncio.shield(predecessor)
         await attempt.commit_or_refuse()
         self._attempts.popleft()
         if attempt.validation is not None and attempt.refusal is None:
             self._last_measuring_attempt = attempt
-        self._commits_since_refusal = 0 if attempt.refusal else self._commits_since_refusal + 1
+        if attempt.refusal is None:
+            self._commits_since_refusal += 1
+        elif attempt not in self._recovered_attempts:
+            self._commits_since_refusal = 0
+        self._recovered_attempts.discard(attempt)
         self._on_end(attempt.refusal)
