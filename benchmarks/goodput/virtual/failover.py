@@ -28,6 +28,7 @@ from stagewise.protocol.records import Commit, Record
 from stagewise.protocol.worker import Ready, WeightsChunk, WeightsDelta
 from stagewise.testing.simulator.machine import Machine
 from stagewise.training.optimizer import compute_scalars
+from stagewise.training.replica_rebuild import ReplicaBuilder
 from stagewise.training.snapshot import StateBuilder
 from stagewise.training.state import StateUpdate, UpdateLog
 from stagewise.verifier import stage
@@ -105,6 +106,7 @@ def make_state_recoverable() -> None:
         return engine
 
     mock.patch.object(stage, "apply_gradient", apply_logged_gradient).start()
+    mock.patch.object(ReplicaBuilder, "apply_logs", lambda builder, *_: builder._replica).start()
     mock.patch.object(StateBuilder, "replay_log", replay_log).start()
     mock.patch.object(StateBuilder, "get_state", get_replayed_state).start()
     mock.patch.object(node, "_create_engine", create_declaring_engine).start()

@@ -58,7 +58,7 @@ class StageCaller:
     async def wait_unless_failed(
         self, future: asyncio.Future[Any], stage_indices: Sequence[int]
     ) -> None:
-        """Return once `future` is done. A failed holder of one of the stages refuses the attempt."""
+        """Return once `future` is done. A failed holder of these stages refuses the attempt."""
         watching = asyncio.ensure_future(self._watch_holders(stage_indices))
         try:
             await asyncio.wait([future, watching], return_when=asyncio.FIRST_COMPLETED)

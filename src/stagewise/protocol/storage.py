@@ -184,6 +184,8 @@ class ReadBlobChunk(Message, frozen=True):
     offset: int
     is_background: bool = False
     """No step waits for the reply, as in a backup or an export."""
+    size: int | None = None
+    """Default: the chunk size."""
 
 
 class BlobChunk(Message, frozen=True):

@@ -94,9 +94,9 @@ class BlobDownloader:
 
     def _request_chunk(self, name: str, blob_id: BlobId, offset: int) -> asyncio.Task[BlobChunk]:
         request = ReadBlobChunk(blob_id, offset, self._is_background)
-        return asyncio.create_task(self._fetch_chunk(name, request))
+        return asyncio.create_task(self.fetch_chunk(name, request))
 
-    async def _fetch_chunk(self, name: str, request: ReadBlobChunk) -> BlobChunk:
+    async def fetch_chunk(self, name: str, request: ReadBlobChunk) -> BlobChunk:
         """Raises `TimeoutError` if neither this reply nor those before it are arriving."""
         channel = CHUNK_CHANNELS[request.offset // self._chunk_bytes % len(CHUNK_CHANNELS)]
         connection = await self._peers.get_connection(name, channel)

@@ -156,6 +156,15 @@ class BlobStore:
             raise _create_read_error(blob_id)
         return consumer
 
+    async def read_range(
+        self, source: str | None, blob_id: BlobId, offset: int, size: int
+    ) -> memoryview:
+        """Return up to `size` unchecked bytes of the copy on verifier `source`, or on this disk."""
+        request = ReadBlobChunk(blob_id, offset, size=size)
+        if source is None or source == self._name:
+            return (await self._read_chunk(request)).data
+        return (await self._downloader.fetch_chunk(source, request)).data
+
     async def repair_blob(self, blob_id: BlobId, source: str | None = None) -> None:
         """Unless this disk has an intact copy, download one, preferably from `source`.
 
@@ -386,9 +395,10 @@ class BlobStore:
         is_background = request.is_background or request.blob_id in self._background_ids
         if is_background and request.offset > 0:
             await self._yield_to_foreground(CHUNK_BYTES)
+        size = request.size or CHUNK_BYTES
         if (blob := self._outgoing.get(request.blob_id)) is not None:
-            return BlobChunk(memoryview(blob)[request.offset : request.offset + CHUNK_BYTES])
-        if (data := await self._read_file(request.blob_id, request.offset, CHUNK_BYTES)) is None:
+            return BlobChunk(memoryview(blob)[request.offset : request.offset + size])
+        if (data := await self._read_file(request.blob_id, request.offset, size)) is None:
             raise BlobUnavailableError(f"{self._name} does not have blob {request.blob_id}")
         return BlobChunk(memoryview(data))
 

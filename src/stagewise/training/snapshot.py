@@ -23,8 +23,8 @@ from stagewise.training.state import StageState, StateError, create_state
 RANGE_SIZE = 1 << 20
 """In parameters, of 16 bytes each."""
 FORMAT_VERSION = 3
-"""The first byte. Each range follows as a `_RANGE_HEADER` and its part of the four tensors."""
-_RANGE_HEADER = struct.Struct("<QII")
+"""The first byte. Each range follows as a `RANGE_HEADER` and its part of the four tensors."""
+RANGE_HEADER = struct.Struct("<QII")
 """The version, the number of parameters, and a bit for each tensor whose part is all zeros.
 
 Such parts, like the moments of step 0, are omitted. Format 2 differs only in never setting a bit.
@@ -72,8 +72,7 @@ class StateBuilder:
     def replay_log(self, log: Buffer) -> None:
         self._check_snapshot()
         update = decode_update_log(log, self._version + 1)
-        starts = (start for key, start in self._range_starts.items() if key >= update.version)
-        stop = next(starts, self._layout.parameter_count)
+        stop = find_replay_stop(self._range_starts, update.version, self._layout)
         replay_update(self._tensors, self._layout, update, stop)
         self._version, self._hashes = update.version, (update.weights_hash, update.replica_hash)
 
@@ -107,8 +106,8 @@ class StateBuilder:
     def _read_ranges(self) -> _Reader:
         start, parameter_count = 0, self._layout.parameter_count
         while start < parameter_count:
-            header = yield from _read_bytes(_RANGE_HEADER.size)
-            version, size, zero_mask = _RANGE_HEADER.unpack(header)
+            header = yield from _read_bytes(RANGE_HEADER.size)
+            version, size, zero_mask = RANGE_HEADER.unpack(header)
             if not 0 < size <= parameter_count - start:
                 self._error = f"the range at index {start} has {size} parameters"
                 return
@@ -147,13 +146,19 @@ def rebuild_state(layout: StageLayout, snapshot: Buffer, logs: Iterable[Buffer])
     return builder.get_state()
 
 
+def find_replay_stop(range_starts: dict[int, int], version: int, layout: StageLayout) -> int:
+    """Return the index of the first parameter that the snapshot has at `version` or later."""
+    starts = (start for key, start in range_starts.items() if key >= version)
+    return next(starts, layout.parameter_count)
+
+
 def _encode_range(state: StageState, start: int) -> Buffer:
     stop = min(start + RANGE_SIZE, len(state.weights))
     moments = state.moments.compute_range(start, stop)
     parts = [state.weights[start:stop], *moments, state.replica[start:stop]]
     is_zero = [not (part[0] or part.numpy().view(np.uint32).any()) for part in parts]
     zero_mask = sum(value << index for index, value in enumerate(is_zero))
-    header = _RANGE_HEADER.pack(state.version, len(parts[0]), zero_mask)
+    header = RANGE_HEADER.pack(state.version, len(parts[0]), zero_mask)
     parts = [part for part, is_omitted in zip(parts, is_zero, strict=True) if not is_omitted]
     prefix = b"" if start else bytes([FORMAT_VERSION])
     buffers: list[Buffer] = [prefix + header, *map(view_bytes, parts)]

@@ -39,7 +39,7 @@ from stagewise.training.schedule import compute_delta_pass_count
 from stagewise.training.step_kernels import apply_direction, log_gradient
 from stagewise.training.update_codec import LoggedFields, UpdateCodec, ValueType
 
-_LOG_MARGIN_BYTES = 4096
+LOG_MARGIN_BYTES = 4096
 """Room for the short fields on each side of a log's gradient."""
 
 
@@ -120,8 +120,8 @@ def apply_gradient(
     moments = state.moments.compute_tensors()  # It releases the previous log.
     pass_count = compute_delta_pass_count(config.training, state.version)
     delta_size = 0 if codec.name == "float32" else codec.get_delta_size(pass_count)
-    buffer = allocate_bytes(update_codec.payload_size + delta_size + 2 * _LOG_MARGIN_BYTES)
-    payload = buffer[_LOG_MARGIN_BYTES:][: update_codec.payload_size]
+    buffer = allocate_bytes(update_codec.payload_size + delta_size + 2 * LOG_MARGIN_BYTES)
+    payload = buffer[LOG_MARGIN_BYTES:][: update_codec.payload_size]
     fields = update_codec.view_fields(payload)
     replica = _run_optimizer(state, layout, scalars, fields, weights)
     delta = codec.encode_delta(replica, state.replica, pass_count)
@@ -149,7 +149,7 @@ def _encode_log(log: UpdateLog, buffer: np.ndarray) -> memoryview:
     parts = encode_parts(log)
     if len(log.gradient) < MIN_SHARED_BYTES:
         return concatenate_buffers(parts)
-    start = stop = _LOG_MARGIN_BYTES - len(parts[0])
+    start = stop = LOG_MARGIN_BYTES - len(parts[0])
     for index, part in enumerate(parts):
         if index != 1:
             np.copyto(buffer[stop : stop + len(part)], np.frombuffer(part, np.uint8))

@@ -40,6 +40,7 @@ from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.footprint import REPLAY_READ_COUNT
 from stagewise.storage.ledger_contents import StoredStage
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.training.replica_rebuild import ReplicaState
 from stagewise.training.snapshot import StateBuilder, encode_snapshot
 from stagewise.training.state import StageState, StateError, StateUpdate, create_initial_state
 from stagewise.transport.host import Host
@@ -362,7 +363,7 @@ def _is_adoptable(
     return not is_released and ledger.attempt_count <= get_blob_expiry(snapshot.blob_id)
 
 
-def is_same_version(state: StageState, stored: StoredStage | None) -> bool:
+def is_same_version(state: StageState | ReplicaState, stored: StoredStage | None) -> bool:
     if stored is None:
         return state.version == 0
     return (state.version, state.weights_hash, state.replica_hash) == (

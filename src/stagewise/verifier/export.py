@@ -59,8 +59,9 @@ class WeightExporter:
 
     async def _get_state(self, stage_index: int, stored: StoredStage) -> StageState:
         hosted = self._stages.get(stage_index)
-        if hosted and hosted.stage and is_same_version(hosted.stage.state, stored):
-            return hosted.stage.state
+        state = hosted.stage.state if hosted and hosted.stage else None
+        if isinstance(state, StageState) and is_same_version(state, stored):
+            return state
         if shortage := self._find_memory_shortage(stage_index):
             raise RequestError("unavailable", f"to rebuild an earlier step, it {shortage}")
         layout = create_layout(self._config.model, stage_index)

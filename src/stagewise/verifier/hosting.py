@@ -29,14 +29,17 @@ from stagewise.protocol.trusted import (
 from stagewise.relay.results import MULTIPLICATIONS_PER_VALUE
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.storage.blobs import BlobStore
+from stagewise.storage.ledger_contents import StoredStage
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
-from stagewise.training.state import StageState
+from stagewise.training.replica_rebuild import ReplicaState
+from stagewise.training.state import StageState, StateError
 from stagewise.transport.host import Host
 from stagewise.transport.inline import select_compute_host
 from stagewise.verifier.attempt.flow import Inbox, Sender
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage, is_same_version
 from stagewise.verifier.failures import REMOTE_ERRORS, describe_error, get_first_error
+from stagewise.verifier.replica_loader import load_replica
 from stagewise.verifier.scheduling.replica_feed import DeltaHistory
 from stagewise.verifier.stage import Stage, is_attempt_open
 
@@ -61,7 +64,7 @@ the stage on the state that it has in memory, and its workers reconnect."""
 
 
 class HostedStage:
-    """Serves no request and no worker until the weights, baselines and strikes are loaded."""
+    """Serves no request and no worker until the replica, baselines and strikes are loaded."""
 
     def __init__(
         self,
@@ -90,6 +93,8 @@ class HostedStage:
         self._on_failure = on_failure
         """Gets an error, and whether the stage must be loaded again because of it."""
         self._load_status = LOADING_CAUSE
+        self._has_load_failed = False
+        """The stage then waits for its whole state, so that no attempt opens in vain."""
         self._storage = StageStorage(self._host, config, self._layout, blobs)
         self._has_changed = asyncio.Event()
         self._operations: dict[AttemptId, asyncio.Task[Message]] = {}
@@ -205,7 +210,7 @@ class HostedStage:
         if self._settings_hash != ledger.settings_hash:
             config = ledger.resolve_config(self._config)
             if _get_session_settings(config) != _get_session_settings(self._config):
-                self._retained_state = stage.state
+                self._retained_state = stage.state if isinstance(stage.state, StageState) else None
                 return False
             self._config, self._settings_hash = config, ledger.settings_hash
             stage.set_config(config)
@@ -256,6 +261,7 @@ class HostedStage:
     def _report_load_error(self, error: BaseException) -> None:
         """An error ends this stage until its next load, and not the other stages or the mirror."""
         self._unload_stage()
+        self._has_load_failed = True
         self._load_status = f"cannot load the stage's state: {describe_error(error)}"
         logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
         if not isinstance(error, CheckpointError):
@@ -270,11 +276,11 @@ class HostedStage:
             self._ledger.stages[stage_index],
             self._ledger.detectors[stage_index],
         )
-        state, self._retained_state = self._retained_state, None
+        state: StageState | ReplicaState | None = self._retained_state
+        self._retained_state = None
         if state is None or stored is None or not is_same_version(state, stored):
             del state  # The load reuses its memory.
-            state = await storage.load_state(stored)
-            logger.info("stage %d is loaded at version %d", stage_index, state.version)
+            state = await self._load_replica(stored) or await self._load_state(storage, stored)
         detector_state = await storage.load_detector(detector_blob)
         detector = await self._host.run_blocking(
             StageDetector, self._layout, self._config, self._secret, detector_state
@@ -284,6 +290,27 @@ class HostedStage:
         return Stage(
             self._host, self._config, self._layout, storage, state, detector, detector_blob
         )
+
+    async def _load_replica(self, stored: StoredStage | None) -> ReplicaState | None:
+        """Return None if only the load of the whole state can give the replica."""
+        if stored is None or self._has_load_failed or self._config.compression.weights == "float32":
+            return None
+        stage_index = self._layout.stage_index
+        holders = [*dict.fromkeys((*self._ledger.holders[stage_index], *self._placement.holders))]
+        context = self._host, self._config, self._layout, self._blobs
+        try:
+            state, history = await load_replica(*context, stored, holders)
+        except (*STORAGE_ERRORS, StateError) as error:
+            logger.info("stage %d cannot load its replica first: %s", stage_index, error)
+            return None
+        self._storage.delta_history = history
+        return state
+
+    async def _load_state(self, storage: StageStorage, stored: StoredStage | None) -> StageState:
+        state = await storage.load_state(stored)
+        logger.info("stage %d is loaded at version %d", self._layout.stage_index, state.version)
+        self._has_load_failed = False
+        return state
 
     def _unload_stage(self) -> None:
         if self.stage is not None:
@@ -297,6 +324,10 @@ class HostedStage:
     async def _serve_stage(self, stage: Stage, storage: StageStorage) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(stage.workers.run(lambda: self._mirror.has_live_leader))
+            if isinstance(stage.state, ReplicaState):
+                stored = self._ledger.stages[self._layout.stage_index]
+                stage.complete_state(await self._load_state(storage, stored))
+                storage.delta_history = None
             group.create_task(self._repair_copies(storage))
             group.create_task(self._store_snapshots(stage, storage))
 
@@ -322,7 +353,7 @@ class HostedStage:
         while True:
             await self._wait_for_change(lambda: storage.is_snapshot_due(self._ledger), False)
             try:
-                await self._store_snapshot(storage, lambda: stage.state)
+                await self._store_snapshot(storage, stage.get_whole_state)
             except STORAGE_ERRORS as error:
                 logger.warning(
                     "stage %d cannot store a snapshot: %s", self._layout.stage_index, error

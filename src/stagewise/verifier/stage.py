@@ -1,6 +1,7 @@
 """One stage on its verifier. A step is `run_flow`, `reduce_gradients` and `prepare_step`."""
 
 import asyncio
+import dataclasses
 
 import msgspec
 
@@ -11,7 +12,7 @@ from stagewise.exact import KERNEL_VERSION
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId, BlobId, Voters
-from stagewise.protocol.status import DIVERGENCE_PREFIX
+from stagewise.protocol.status import DIVERGENCE_PREFIX, LOADING_CAUSE
 from stagewise.protocol.trusted import (
     Abort,
     Aborted,
@@ -29,6 +30,7 @@ from stagewise.relay.store import RelayError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.start_count import compute_start_count
 from stagewise.training.divergence import find_divergence
+from stagewise.training.replica_rebuild import ReplicaState
 from stagewise.training.state import StageState, StateUpdate, apply_gradient
 from stagewise.transport.host import Host
 from stagewise.verifier.attempt.flow import Inbox, Sender
@@ -50,7 +52,7 @@ class Stage:
         config: RunConfig,
         layout: StageLayout,
         storage: StageStorage,
-        state: StageState,
+        state: StageState | ReplicaState,
         detector: StageDetector,
         detector_blob: BlobId | None,
     ) -> None:
@@ -67,6 +69,9 @@ class Stage:
         self._undecided_count = 0
         """Of the refused attempts since the last step. One more worker may decide the dispute."""
         self.state = state
+        """A `ReplicaState` until `complete_state`."""
+        self._has_whole_state = asyncio.Event()
+        self._is_prepare_waiting = False
         self.workers = StageWorkers(host, config, self._codecs, state, detector)
 
     async def run_flow(
@@ -106,6 +111,7 @@ class Stage:
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
         """Compute and store the next state. `follow_ledger` adopts it once it is committed."""
+        state = await self._wait_for_whole_state()
         attempt, run_blocking = self._get_open_attempt(request.attempt), self._host.run_blocking
         admitted, gradient_sum = attempt.reduction.admitted, attempt.reduction.gradient_sum
         if gradient_sum is None:
@@ -113,9 +119,9 @@ class Stage:
         start_time = asyncio.get_running_loop().time()
         attempt.release_uploads()
         attempt.reduction.gradient_sum = None  # `apply_gradient` overwrites it.
-        arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
+        arguments = (state, self._layout, self._config, gradient_sum, request.gradient_norm)
         update = await run_blocking(apply_gradient, *arguments, request.gradient_divisor)
-        if divergence := await run_blocking(find_divergence, self.state, update.state):
+        if divergence := await run_blocking(find_divergence, state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
         if any(map(self._detector.count_strikes, attempt.reduction.auditors.quorum.trusted_ids)):
             raise RequestError("stalled", "a strike has suspended a trusted worker of this attempt")
@@ -189,6 +195,15 @@ class Stage:
         self.workers.update_workers()
         return True
 
+    def complete_state(self, state: StageState) -> None:
+        """`state` has the version of the `ReplicaState`, whose tensor open attempts may use."""
+        self.state = dataclasses.replace(state, replica=self.state.replica)
+        self._has_whole_state.set()
+
+    def get_whole_state(self) -> StageState:
+        assert isinstance(self.state, StageState)
+        return self.state
+
     def set_config(self, config: RunConfig) -> None:
         """Apply the settings of the optimizer and the storage. No attempt may be open."""
         self._config = config
@@ -201,7 +216,9 @@ class Stage:
     def create_report(self, ledger: LedgerState) -> StageReport:
         workers = self.workers
         workers.update_workers()
-        if self._attempts:
+        if self._is_prepare_waiting and isinstance(self.state, ReplicaState):
+            cause: str | None = LOADING_CAUSE
+        elif self._attempts:
             causes = [attempt.flow.find_stall_cause() for attempt in self._attempts.values()]
             cause = workers.deadlines.find_stall_cause() or next(filter(None, causes), None)
         else:
@@ -218,6 +235,12 @@ class Stage:
             relay_count=len(workers.relays.list_usable_names()),
             download=workers.feed.get_download_blob(),
         )
+
+    async def _wait_for_whole_state(self) -> StageState:
+        if isinstance(self.state, ReplicaState):
+            self._is_prepare_waiting = True
+            await self._has_whole_state.wait()
+        return self.get_whole_state()
 
     def _close_attempt(self, attempt_id: AttemptId) -> None:
         self._attempts.pop(attempt_id).close()

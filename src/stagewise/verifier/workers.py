@@ -20,6 +20,7 @@ from stagewise.protocol.worker import (
     ShareLimit,
     sanitize_label,
 )
+from stagewise.training.replica_rebuild import ReplicaState
 from stagewise.training.state import StageState
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
@@ -51,7 +52,7 @@ class StageWorkers:
         host: Host,
         config: RunConfig,
         codecs: StageCodecs,
-        state: StageState,
+        state: StageState | ReplicaState,
         detector: StageDetector,
     ) -> None:
         self._config = config

@@ -16,6 +16,7 @@ from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.worker import DeltaPart, WeightsChunk, WeightsDelta
 from stagewise.storage.footprint import MIN_DELTA_COUNT, MIN_LARGE_REPLICA_BYTES
+from stagewise.training.replica_rebuild import ReplicaState
 from stagewise.training.state import StageState, UpdateLog
 from stagewise.transport.host import Disk
 from stagewise.verifier.scheduling.download_limiter import DownloadLimiter
@@ -63,7 +64,7 @@ class ReplicaFeed:
         self,
         disk: Disk,
         codec: ReplicaCodec,
-        state: StageState,
+        state: StageState | ReplicaState,
         max_steps_in_flight: int,
         get_attempt_number: Callable[[], int],
     ) -> None:
@@ -228,5 +229,5 @@ class ReplicaFeed:
         return True
 
 
-def _get_replica(state: StageState) -> Replica:
+def _get_replica(state: StageState | ReplicaState) -> Replica:
     return Replica(state.version, state.replica_hash, state.replica)
