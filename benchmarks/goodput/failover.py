@@ -1,4 +1,4 @@
-"""Kill a verifier and then the leader of a loaded `home` cluster, and count the lost step times.
+"""Fail a verifier and then the leader of a loaded `home` cluster, and count the lost step times.
 
     python -m benchmarks.goodput.failover --set local.workers_per_stage=30
 
@@ -7,6 +7,7 @@ The cluster has a standby of each. Prints one JSON line, in seconds of the 7B ru
 
 import argparse
 import json
+import signal
 import tempfile
 import time
 from pathlib import Path
@@ -19,13 +20,19 @@ from stagewise.storage.files import read_records
 TIMEOUT_SECONDS = 3600
 
 
-def kill_nodes(cluster: LocalCluster, warmup_step_count: int, step_count: int) -> dict[str, float]:
-    """Return the Unix time of each kill. `step_count` steps precede and follow it."""
+def fail_nodes(
+    cluster: LocalCluster, warmup_step_count: int, step_count: int, fault: str
+) -> dict[str, float]:
+    """Return the Unix time of each fault. `step_count` steps precede and follow it."""
     status = cluster.wait_for_steps(warmup_step_count + step_count, TIMEOUT_SECONDS)
     times = {}
     for role in ("verifier", "leader"):
         times[role] = time.time()
-        cluster.stop_node(status.leader if role == "leader" else status.stages[1].owner)
+        name = status.leader if role == "leader" else status.stages[1].owner
+        if fault == "freeze":  # To its peers, that looks like a partition or a loss of power.
+            cluster.signal_node(name, signal.SIGSTOP)
+        else:
+            cluster.stop_node(name)
         status = cluster.wait_for_steps(status.committed_step_count + step_count, TIMEOUT_SECONDS)
     return times
 
@@ -51,7 +58,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--set", action="append", default=[], help="overrides a setting of `home`")
     parser.add_argument("--warmup-steps", type=int, default=4)
-    parser.add_argument("--steps", type=int, default=8, help="before and after each kill")
+    parser.add_argument("--steps", type=int, default=8, help="before and after each fault")
+    parser.add_argument("--fault", choices=["kill", "freeze"], default="kill")
     options = parser.parse_args()
     overrides = ["training.overlap_ramp_steps=0", "local.coordinator_count=2", *options.set]
     stage_count = load_config(preset="home", overrides=overrides).model.stage_count
@@ -59,7 +67,7 @@ def main() -> None:
     config = load_config(preset="home", overrides=overrides)
     with tempfile.TemporaryDirectory() as directory:
         with LocalCluster(Path(directory, "run"), config) as cluster:
-            kill_times = kill_nodes(cluster, options.warmup_steps, options.steps)
+            kill_times = fail_nodes(cluster, options.warmup_steps, options.steps, options.fault)
         records = list(read_records(cluster.run_directory.get_node_directory("verifier-0"), 0))
     time_scale = 1 / config.local.delay_scale
     print(json.dumps(summarize_failovers(records, kill_times, options.steps, time_scale)))
