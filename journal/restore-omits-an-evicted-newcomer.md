@@ -1,4 +1,4 @@
-# After a restore, the evictions omit a worker that joined after the backup (open)
+# After a restore, the evictions omitted a worker that joined after the backup
 
 Suspected by a model tester from reading the code, and reproduced on separate processes.
 
@@ -6,6 +6,9 @@ Suspected by a model tester from reading the code, and reproduced on separate pr
 
 **Cause.** A restore carries the ban of its key and its invitation, and no enrolment. Both lists are of enrolled workers.
 
-**Not built.** The stored bans have no name, ID or stage, and an enrolment would count toward its stage's members. A fix needs a record of an evicted worker that was never a member.
+**Fix.** Stored bans now have each evicted worker's identity and evidence. The restored ledger keeps those that it never enrolled in `carried_evictions`, which the status lists and the next phase inherits.
+An enrolment with an eviction was rejected, because it would count toward its stage's members. New worker IDs skip the carried ones: a next phase would otherwise have reused them.
 
-**Test.** `after_the_backup_is_listed` in `tests/deployment/test_backup_sources.py`, expected to fail.
+**Cost.** One identity and one evidence for each eviction, in `my-run` and in the restored ledger. Bans that earlier releases stored in `my-run` have no identity, and stay unlisted unless a ledger survives.
+
+**Tests.** `after_the_backup_is_listed` in `tests/deployment/test_backup_sources.py`, and `does_not_reuse_its_id` in `tests/deployment/test_carried_facts.py`.

@@ -8,9 +8,4 @@ Found by a model tester, on separate processes.
 
 **Fix.** `restore` and `resume` name each such worker, with the `evict` command. As with any warning of `restore`, a local run then starts paused too.
 
-**Not built.** The ledger does not record whether a revocation was meant as a ban, so the worker stays enrolled until the operator evicts it. An eviction is permanent, so it is the worse guess.
-`resume` does not stop for it, because no command could confirm an honest worker. It repeats the warning each time.
-
-**Cost.** `resume` of a restored run reads the stored bans twice more. Not timed.
-
-**Test.** `test_restore_and_resume_name_the_worker_of_an_omitted_revocation` in `tests/deployment/test_later_restores.py`.
+That left the worker in the run. [`resume` now stops](revoked-worker-returned-after-two-restores.md), and that entry names the test.

@@ -14,10 +14,10 @@ from tests.deployment.machines import Machines
 from tests.deployment.test_restored_history import restore_deployment, start_worker
 
 
-def restore_and_resume(machines, backup):
+def restore_and_resume(machines, backup, *options):
     restore_deployment(machines, backup)
     machines.wait_for_status(lambda status: status["state"] == "paused")
-    invoke_command("resume", machines.operator)
+    invoke_command("resume", machines.operator, *options)
 
 
 def test_revocation_after_an_older_restore_evicts_no_worker_of_a_newer_backup(tmp_path):
@@ -34,13 +34,14 @@ def test_revocation_after_an_older_restore_evicts_no_worker_of_a_newer_backup(tm
         machines.kill_nodes("first", "honest")
         restore_and_resume(machines, tmp_path / "backups/older")
         assert len(run.revoke_invitations(label="forum").revoked_ids) == 2
-        restore_and_resume(machines, tmp_path / "backups/newer")
+        restore_and_resume(machines, tmp_path / "backups/newer", "--keep-revoked-workers")
+        invoke_command("resume", machines.operator)
         assert run.list_evictions() == []
         assert [item.state for item in run.list_invitations(label="forum")] == ["used", "revoked"]
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="a restore carries only the ban")
-def test_worker_that_joined_and_was_evicted_after_the_backup_is_listed(tmp_path):
+@pytest.mark.parametrize("command", ["restore", "resume"])
+def test_worker_that_joined_and_was_evicted_after_the_backup_is_listed(tmp_path, command):
     with Machines(tmp_path, 1) as machines:
         machines.start_run()
         start_worker(machines, "first", machines.create_invitation())
@@ -48,8 +49,12 @@ def test_worker_that_joined_and_was_evicted_after_the_backup_is_listed(tmp_path)
         invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
         run = stagewise.Run(machines.operator)
         run.evict_worker(start_worker(machines, "newcomer", machines.create_invitation()), "spam")
+        if command == "resume":
+            run = stagewise.Run(operator := machines.operator.rename(tmp_path / "elsewhere"))
+            machines.operator = operator
         restore_and_resume(machines, tmp_path / "backup")
         evictions = {worker.name: worker for worker in run.list_evictions()}
+        assert "spam" in invoke_command("status", machines.operator)
     assert evictions["newcomer"].evidence.detail == "spam"
 
 

@@ -1,14 +1,26 @@
 """Evictions, pins and the end of a run outlive a restore, or the restore stops."""
 
 import os
+import random
 import shutil
 
 import pytest
 
 import stagewise
+from stagewise.config import RunConfig
+from stagewise.coordinator.enrolment import create_identities
+from stagewise.coordinator.status import create_run_status
 from stagewise.deployment.phases.inheritance import create_inheritance
 from stagewise.protocol.inheritance import encode_inheritance
-from stagewise.protocol.records import Genesis, Revocation
+from stagewise.protocol.records import (
+    OPERATOR_CHECK,
+    CarriedEviction,
+    Evidence,
+    Genesis,
+    Revocation,
+    WorkerIdentity,
+)
+from stagewise.protocol.trusted import Application
 from stagewise.storage.files import read_state
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
@@ -77,6 +89,17 @@ def test_next_phase_inherits_the_invitation_of_an_evicted_newcomer():
     state = create_state([Genesis("next", GENESIS.model, inheritance)])
     assert state.evicted_invitation_ids == {"evicted"}
     assert state.revoked_invitation_ids == {"evicted", "revoked"}
+
+
+def test_next_phase_lists_an_evicted_newcomer_and_does_not_reuse_its_id():
+    worker = WorkerIdentity(1000, 0, b"key", "invitation", "newcomer")
+    eviction = CarriedEviction(worker, Evidence(OPERATOR_CHECK, 0, 0, 0.0, 0.0, "spam"), 5)
+    ended = create_state([*create_first_records(), Revocation((), evictions=(eviction,))])
+    inheritance = encode_inheritance(create_inheritance(ended, {}))
+    state = create_state([Genesis("next", GENESIS.model, inheritance)])
+    assert create_run_status(state, RunConfig(), "stopped", 0.0).workers[-1].name == "newcomer"
+    application = Application(b"other", "other", None, "other")
+    assert create_identities([application], state, random.Random(0))[0].worker_id == 1001
 
 
 @pytest.mark.parametrize("file_name", ["backup.json", "ledger.sqlite"])

@@ -67,29 +67,43 @@ def test_key_of_an_evicted_newcomer_stays_banned(machines, command):
     resume_from_backup(machines, "first")
     machines.start_worker("worker", invitation := machines.create_invitation(), invitation)
     process = machines.processes["worker"]
-    assert not machines.wait_for_status(lambda status: process.poll() or status["workers"])[
-        "workers"
-    ]
+    status = machines.wait_for_status(lambda status: process.poll() or len(status["workers"]) > 1)
+    assert [(item["worker_id"], item["state"]) for item in status["workers"]] == [(0, "evicted")]
     assert process.wait() == 3 and "was evicted" in machines.read_output("worker")
 
 
-def test_restore_and_resume_name_the_worker_of_an_omitted_revocation(machines, tmp_path):
-    operator, backup = machines.operator, tmp_path / "second/backup"
+@pytest.mark.parametrize("source", ["operator", "survivor", "restored_ledger"])
+def test_run_stays_paused_until_a_conflicting_revocation_is_decided(machines, tmp_path, source):
+    """Only `source` has the revocation, which followed the restore of an older backup."""
+    backup = tmp_path / "second/backup"
     worker_id = start_worker(machines, "revoked", invitation := machines.create_invitation())
     start_worker(machines, "honest", machines.create_invitation())
-    invoke_command("backup", operator, "-o", backup)
+    if source == "survivor":  # The next phase needs weights.
+        machines.wait_for_more_steps(1)
+    invoke_command("backup", machines.operator, "-o", backup)
     machines.kill_nodes("revoked", "honest")
     resume_from_backup(machines, "first")
-    invoke_command("revoke", invitation, operator)
+    invoke_command("revoke", invitation, machines.operator)
     machines.kill_nodes()
+    operator = machines.operator = machines.operator.rename(tmp_path / "elsewhere")
+    survivor = (tmp_path / "verifier-0").rename(tmp_path / "survivor")
     machines.copy_bundles()
-    outputs = [invoke_command("restore", backup, tmp_path / "verifier-0")]
+    if source != "operator":
+        shutil.rmtree(operator / "exclusions")
+        arguments = "restore", backup, tmp_path / "verifier-0", "--evictions-from", survivor
+        assert f"`stagewise evict {worker_id}`" in invoke_command(*arguments)
+    if source == "restored_ledger":
+        (tmp_path / "verifier-0/nodes").rename(tmp_path / "verifier-0/nodes.old")
+    if source != "survivor":
+        invoke_command("restore", backup, tmp_path / "verifier-0")
     machines.start_nodes()
-    outputs.append(invoke_command("resume", operator))
-    for output in outputs:
-        assert f"`stagewise evict {worker_id}`" in output and output.count("stays enrolled") == 1
+    next_phase = "init", tmp_path / "next", "--from-run", operator, "--keep-workers"
+    for command in [("resume", operator), *[next_phase] * (source == "survivor")]:
+        output = invoke_command(*command, expected_status=1)
+        assert f"`stagewise evict {worker_id}`" in output and output.count("looked unused") == 1
+    assert machines.get_status()["state"] == "paused"
     invoke_command("evict", worker_id, operator)
-    assert "stays enrolled" not in invoke_command("resume", operator)
+    assert "looked unused" not in invoke_command("resume", operator)
 
 
 def test_copy_of_a_restored_node_replaces_the_wal_of_an_earlier_copy(machines, tmp_path):

@@ -91,6 +91,19 @@ def test_event_log_gives_the_evictions_of_known_workers(lost_run, hidden_operato
     assert "worker 2, 'newcomer', joined after the backup and was evicted" in output
 
 
+@pytest.mark.parametrize("is_last_line", [False, True])
+def test_damaged_event_stops_the_restore_unless_a_crash_explains_it(
+    lost_run, hidden_operator, tmp_path, is_last_line
+):
+    root = lost_run[0].root
+    survivor = shutil.copytree(root / "old-coordinator/logs", tmp_path / "survivor")
+    text = (path := survivor / "coordinator-0/events.jsonl").read_text()
+    path.write_text(text[:-5] if is_last_line else text.replace('"eviction"', "\0" * 10, 1))
+    command = "restore", root / "first/backup", tmp_path / "run", "--evictions-from", survivor
+    output = invoke_command(*command, expected_status=int(not is_last_line))
+    assert ("is damaged" in output) != is_last_line
+
+
 def test_ledger_that_was_set_aside_gives_its_bans(lost_run, hidden_operator, tmp_path):
     root = lost_run[0].root
     survivor = shutil.copytree(root / "old-coordinator/nodes/coordinator-0", tmp_path / "survivor")

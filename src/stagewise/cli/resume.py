@@ -3,7 +3,7 @@
 import click
 
 from stagewise.cli.options import outdated_option, pass_run_directory
-from stagewise.deployment.access.exclusions import list_revocation_warnings, repeat_exclusions
+from stagewise.deployment.access.exclusions import repeat_exclusions
 from stagewise.deployment.access.invitations import record_invitations
 from stagewise.deployment.configuration.run_update import discard_lost_settings
 from stagewise.deployment.control import call_leader, request_leader_state, wait_for_leader
@@ -17,7 +17,16 @@ from stagewise.protocol.status import SetPaused
 @click.command("resume")
 @pass_run_directory
 @outdated_option
-def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
+@click.option(
+    "--keep-revoked-workers",
+    "keeps_revoked_workers",
+    is_flag=True,
+    help="Keep the workers whose invitations were revoked while an earlier restore showed them as "
+    "unused.",
+)
+def command(
+    run_directory: RunDirectory, allows_outdated: bool, keeps_revoked_workers: bool
+) -> None:
     """Resume a run that `stagewise pause` or `stagewise restore` paused.
 
     A restored run first gets the evictions and revocations that DIR knows. Waits up to a minute
@@ -26,11 +35,9 @@ def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
     wait_for_leader(run_directory, allows_outdated)
     state = request_leader_state(run_directory)
     refuse_ended_run(run_directory, state)
-    eviction_count, revocation_count = repeat_exclusions(run_directory)
+    eviction_count, revocation_count = repeat_exclusions(run_directory, keeps_revoked_workers)
     if eviction_count or revocation_count:
         click.echo(f"Repeated evictions: {eviction_count:,}. Revocations: {revocation_count:,}.")
-    for warning in list_revocation_warnings(run_directory, state):
-        click.secho(f"Warning: {warning}", fg="yellow", err=True)
     for name in repeat_additions(run_directory, state):
         click.echo(f"Added {name}, which the restored ledger lacked.")
     for change in discard_lost_settings(run_directory):

@@ -26,7 +26,8 @@ def create_identities(
     identities: dict[bytes, WorkerIdentity] = {}
     invitation_ids = set()
     # A restored run has an epoch that no lost history used, as an epoch or as a worker ID.
-    first_id = max(max(ledger.workers, default=-1) + 1, ledger.epoch if ledger.is_restored else 0)
+    last_id = max((*ledger.workers, *ledger.carried_evictions), default=-1)
+    first_id = max(last_id + 1, ledger.epoch if ledger.is_restored else 0)
     for application in applications:
         key, invitation_id = application.public_key, application.invitation_id
         if key in ledger.workers_by_key or key in ledger.revoked_keys or key in identities:

@@ -6,7 +6,7 @@ import functools
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.command_order import CommandOrder
@@ -299,8 +299,7 @@ class Coordinator:
         if isinstance(message, RecordInvitations):
             return self._record_invitations(message.batch)
         if isinstance(message, RevokeInvitations):
-            record = Revocation(message.invitation_ids, message.public_keys, message.is_eviction)
-            return self._append_record(record)
+            return self._append_record(Revocation(**asdict(message)))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
 
     async def _report_status(self, reported_position: LedgerPosition | None) -> RunStatus:

@@ -13,6 +13,7 @@ from stagewise.coordinator.throughput import (
     estimate_step_seconds,
 )
 from stagewise.protocol.eviction_text import explain_eviction
+from stagewise.protocol.records import CarriedEviction
 from stagewise.protocol.status import (
     RunState,
     RunStatus,
@@ -44,6 +45,7 @@ def create_run_status(
         _create_worker_status(ledger, worker_id, live.get(worker_id))
         for worker_id in ledger.workers
     ]
+    workers += map(_create_carried_status, ledger.carried_evictions.values())
     stage_reports = dict(enumerate(reports))
     stages = [
         _create_stage_status(
@@ -103,6 +105,20 @@ def estimate_min_attempt_seconds(steps: Sequence[StepSummary]) -> float:
 def estimate_max_attempt_seconds(steps: Sequence[StepSummary]) -> float:
     """Return the age at which the attempt after `steps` is overdue."""
     return OVERDUE_RATIO * estimate_attempt_seconds(steps)
+
+
+def _create_carried_status(eviction: CarriedEviction) -> WorkerStatus:
+    return WorkerStatus(
+        worker_id=eviction.worker.worker_id,
+        name=eviction.worker.name,
+        stage_index=eviction.worker.stage_index,
+        state="evicted",
+        committed_step_count=0,
+        uplink_bits_per_second=None,
+        evicted_step=eviction.step,
+        evidence=eviction.evidence,
+        idle_reason=explain_eviction(eviction.evidence),
+    )
 
 
 def _create_worker_status(

@@ -5,7 +5,7 @@ import zlib
 import msgspec
 
 from stagewise.protocol.invitation_ids import IdRange
-from stagewise.protocol.records import Evidence, WorkerIdentity
+from stagewise.protocol.records import CarriedEviction, Evidence, WorkerIdentity
 
 MAX_INHERITANCE_BYTES = 1_000_000
 """About 10,000 enrolments. One record also has room for 500 that follow the last check."""
@@ -33,6 +33,7 @@ class Inheritance(msgspec.Struct, frozen=True):
     accepted_microbatch_counts: dict[int, int]
     audited_microbatch_counts: dict[int, int]
     evicted_invitation_ids: tuple[str, ...] = ()
+    carried_evictions: dict[int, CarriedEviction] = {}
 
 
 def encode_inheritance(inheritance: Inheritance) -> bytes:

@@ -78,6 +78,14 @@ class WorkerIdentity(msgspec.Struct, frozen=True):
         return self.is_pinned and invitation_id == self.invitation_id and stage_index is None
 
 
+class CarriedEviction(msgspec.Struct, frozen=True):
+    """An eviction, in a form that a ledger without the worker's enrolment can list."""
+
+    worker: WorkerIdentity
+    evidence: Evidence
+    step: int
+
+
 class WorkerMove(msgspec.Struct, frozen=True):
     """A worker's new stage."""
 
@@ -262,6 +270,10 @@ class Revocation(Record, frozen=True):
     """Of workers that a lost history evicted. They cannot enrol."""
     is_eviction: bool = False
     """Whether such workers had used `invitation_ids`."""
+    evictions: tuple[CarriedEviction, ...] = ()
+    """Of such workers, for the status."""
+    conflicts: dict[str, bool] = {}
+    """Updates `LedgerContents.revocation_conflicts`."""
 
 
 class Strikes(Record, frozen=True):

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from stagewise.protocol.base import Message
-from stagewise.protocol.records import Evidence, Succession, Validation
+from stagewise.protocol.records import CarriedEviction, Evidence, Succession, Validation
 from stagewise.protocol.settings import SettingValues
 from stagewise.protocol.storage import LedgerPosition
 
@@ -209,6 +209,8 @@ class RevokeInvitations(Message, frozen=True):
     invitation_ids: tuple[str, ...]
     public_keys: tuple[bytes, ...] = ()
     is_eviction: bool = False
+    evictions: tuple[CarriedEviction, ...] = ()
+    conflicts: dict[str, bool] = msgspec.field(default_factory=dict)
 
 
 class EvictWorker(Message, frozen=True):

@@ -14,6 +14,7 @@ from stagewise.protocol.data_records import DataPeriod, DataVersion
 from stagewise.protocol.inheritance import StoredMember
 from stagewise.protocol.records import (
     BlobId,
+    CarriedEviction,
     Commit,
     Evidence,
     InvitationBatch,
@@ -110,6 +111,11 @@ class LedgerContents(msgspec.Struct):
     evicted_invitation_ids: set[str] = set()
     """Those of `revoked_invitation_ids` whose workers a lost history had enrolled and evicted."""
     revoked_keys: set[bytes] = set()
+    carried_evictions: dict[int, CarriedEviction] = {}
+    """By worker ID, those of a lost history whose workers are not among `workers`."""
+    revocation_conflicts: dict[str, bool] = {}
+    """The invitations of `workers` that another history revoked as unused. True until the
+    operator decides to keep the worker. That decision lasts until the next restore."""
     bound_invitations: dict[str, int] = {}
     """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
     trusted_invitations: dict[str, int] = {}
@@ -289,6 +295,15 @@ class LedgerContents(msgspec.Struct):
         if worker is None or worker.worker_id in self.evictions:
             return False
         return name not in ("", self.get_worker_name(worker.worker_id))
+
+    def list_conflicting_workers(self) -> list[WorkerIdentity]:
+        """Return the workers in `revocation_conflicts` that are neither kept nor evicted."""
+        return [
+            worker
+            for worker in self.workers.values()
+            if self.revocation_conflicts.get(worker.invitation_id)
+            and worker.worker_id not in self.evictions
+        ]
 
     def get_invitation_workers(self) -> dict[str, int]:
         """Return the ID of the worker that used each invitation, by invitation ID."""

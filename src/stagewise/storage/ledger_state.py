@@ -139,6 +139,8 @@ class LedgerState(LedgerContents):
             case Revocation():
                 self._revoke_trust(record.invitation_ids)
                 self.revoked_keys.update(record.public_keys)
+                self.revocation_conflicts.update(record.conflicts)
+                self.carried_evictions |= {item.worker.worker_id: item for item in record.evictions}
                 self.revoked_invitation_ids |= {*record.invitation_ids} - self.used_invitation_ids
                 self.used_invitation_ids.update(record.invitation_ids)
                 if record.is_eviction:
@@ -150,6 +152,7 @@ class LedgerState(LedgerContents):
                 self._apply_pin(record.step_count, record.is_pinned)
             case Restore():
                 self.trusted_invitations = {}  # The backup lacks later revocations and strikes.
+                self.revocation_conflicts = dict.fromkeys(self.revocation_conflicts, True)
                 self.is_restored, self.routes, self.succession = True, {}, None
                 self._keep_checkpoints(self.pinned_steps)
                 if self.committed_step_count and 0 not in self.pinned_steps:
@@ -194,6 +197,7 @@ class LedgerState(LedgerContents):
         self.revoked_invitation_ids = expand_ids(inherited.revoked_invitation_ids)
         self.evicted_invitation_ids = set(inherited.evicted_invitation_ids)
         self.revoked_invitation_ids |= self.evicted_invitation_ids
+        self.carried_evictions = dict(inherited.carried_evictions)
         self.bound_invitations = inherited.bound_invitations
         self.used_invitation_ids.update(self.revoked_invitation_ids, self.bound_invitations)
         self.trusted_invitations = inherited.trusted_invitations

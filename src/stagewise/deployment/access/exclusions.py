@@ -6,12 +6,12 @@ and keys.
 
 import contextlib
 import secrets
-from collections.abc import Iterator, Set
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from stagewise.deployment.control import (
     STATUS_TIMEOUT_SECONDS,
@@ -26,12 +26,24 @@ from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.base import Done
-from stagewise.protocol.records import OPERATOR_CHECK, EvictionDecision, Evidence, Revocation
+from stagewise.protocol.records import (
+    OPERATOR_CHECK,
+    CarriedEviction,
+    EvictionDecision,
+    Evidence,
+    Revocation,
+    WorkerIdentity,
+)
 from stagewise.protocol.status import EvictWorker, RevokeInvitations, RunStatus
 from stagewise.storage.errors import StorageError
 from stagewise.storage.ledger_state import LedgerState
 
 MAX_RECORD_ID_COUNT = 10_000
+MAX_RECORD_EVICTION_COUNT = 100
+CONFLICT_ADVICE = (
+    "Evict those that you meant to ban, and repeat the command. To keep the others, run "
+    "`stagewise resume --keep-revoked-workers`."
+)
 
 
 class Exclusions(msgspec.Struct, frozen=True):
@@ -47,6 +59,9 @@ class Exclusions(msgspec.Struct, frozen=True):
     """In the operator's directory, the evictions that `store_exclusions` added with this file."""
     history_id: int = 0
     """The `LedgerState.history_id` of the ledger that had these bans."""
+    evictions: tuple[CarriedEviction, ...] = ()
+    conflict_ids: frozenset[str] = frozenset()
+    """Those of `invitations` that the ledger had as open `revocation_conflicts`."""
 
 
 def get_exclusions(state: LedgerState) -> Exclusions:
@@ -62,92 +77,114 @@ def get_exclusions(state: LedgerState) -> Exclusions:
         for key in sorted(state.revoked_invitation_ids)
     }
     keys = state.revoked_keys | {state.workers[key].public_key for key in state.evictions}
+    conflict_ids = [worker.invitation_id for worker in state.list_conflicting_workers()]
+    evictions = [
+        CarriedEviction(
+            replace(state.workers[key], name=state.get_worker_name(key), draw_key=0),
+            item.evidence,
+            item.step,
+        )
+        for key, item in state.evictions.items()
+    ]
     return Exclusions(
         state.run_id,
         state.copy_id,
-        revoked | evicted,
+        dict.fromkeys(conflict_ids) | revoked | evicted,
         evicted_keys=frozenset(keys),
         history_id=state.history_id,
+        evictions=(*evictions, *state.carried_evictions.values()),
+        conflict_ids=frozenset(conflict_ids),
     )
 
 
-def select_applicable_bans(
-    exclusions: Exclusions, state: LedgerState
-) -> dict[str, Evidence | None]:
-    """Omit each revocation that followed its invitation's use in an earlier history of `state`.
+class BanUnion:
+    """The bans of several sources, and what the ledger of a restored run lacks of them."""
 
-    The invitation only looked unused after a restore. A history's worker IDs start at its ID.
-    """
-    used_ids = {
-        worker.invitation_id
-        for worker in state.workers.values()
-        if worker.worker_id < exclusions.history_id
-    }
-    return {
-        key: item for key, item in exclusions.invitations.items() if item or key not in used_ids
-    }
+    def __init__(self, state: LedgerState) -> None:
+        """`state` has the enrolments with which a revocation can conflict."""
+        self._worker_ids = {item.invitation_id: key for key, item in state.workers.items()}
+        self.invitations: dict[str, Evidence | None] = {}
+        self.evicted_keys: set[bytes] = set()
+        self.evictions: dict[int, CarriedEviction] = {}
+        self.conflict_ids: set[str] = set()
+        """Invitations that were revoked after their use, because a restore had discarded it."""
+
+    def add_exclusions(self, exclusions: Exclusions) -> None:
+        """An eviction outranks a revocation. A history's worker IDs start at its ID."""
+        self.evicted_keys.update(exclusions.evicted_keys)
+        self.evictions |= {item.worker.worker_id: item for item in exclusions.evictions}
+        for key, evidence in exclusions.invitations.items():
+            is_conflict = key in self._worker_ids and (
+                self._worker_ids[key] < exclusions.history_id or key in exclusions.conflict_ids
+            )
+            if is_conflict and not evidence:
+                self.conflict_ids.add(key)
+            else:
+                self.invitations[key] = self.invitations.get(key) or evidence
+
+    def list_missing_revocations(self, state: LedgerState) -> list[Revocation]:
+        """Return the records for the bans that no worker of `state` has, and for the conflicts."""
+        invitations = self.invitations
+        unknown_ids = sorted(
+            invitations.keys()
+            - state.get_invitation_workers().keys()
+            - state.evicted_invitation_ids
+        )
+        evicted_ids = [key for key in unknown_ids if invitations[key]]
+        revoked_ids = [
+            key for key in unknown_ids if not (invitations[key] or key in state.used_invitation_ids)
+        ]
+        unknown_keys = sorted(
+            self.evicted_keys.difference(state.workers_by_key, state.revoked_keys)
+        )
+        evictions = [
+            item
+            for key, item in sorted(self.evictions.items())
+            if not (key in state.workers or key in state.carried_evictions)
+            and item.worker.public_key not in state.workers_by_key
+        ]
+        conflict_ids = self.conflict_ids - state.revocation_conflicts.keys()
+        return [
+            *map(Revocation, split_invitation_ids(revoked_ids)),
+            *(Revocation(group, is_eviction=True) for group in split_invitation_ids(evicted_ids)),
+            *([Revocation((), tuple(unknown_keys))] if unknown_keys else []),
+            *(
+                Revocation((), evictions=tuple(evictions[start:][:MAX_RECORD_EVICTION_COUNT]))
+                for start in range(0, len(evictions), MAX_RECORD_EVICTION_COUNT)
+            ),
+            *_create_conflict_records(conflict_ids, is_open=True),
+        ]
+
+    def list_missing_evictions(self, state: LedgerState) -> list[EvictionDecision]:
+        """Return a decision for each banned worker that `state` admits."""
+        step, invitations = state.committed_step_count, self.invitations
+        revocation = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, "its invitation was revoked")
+        return [
+            EvictionDecision(worker.worker_id, invitations.get(worker.invitation_id) or revocation)
+            for worker in state.workers.values()
+            if (worker.invitation_id in invitations or worker.public_key in self.evicted_keys)
+            and worker.worker_id not in state.evictions
+        ]
 
 
-def describe_omitted_revocations(
-    state: LedgerState, invitation_ids: set[str], keys: Set[bytes]
-) -> list[str]:
-    """Name the workers of `invitation_ids` that neither `state` nor the evicted `keys` exclude."""
+def describe_conflicts(workers: Iterable[WorkerIdentity]) -> list[str]:
     return [
-        f"worker {worker.worker_id}, {worker.name!r}, stays enrolled, although its invitation was "
-        "revoked after another restore, where it looked unused. If that was meant to ban the "
-        f"worker, run `stagewise evict {worker.worker_id}`."
-        for worker in state.workers.values()
-        if worker.invitation_id in invitation_ids
-        and worker.public_key not in keys
-        and worker.worker_id not in state.evictions
+        f"the invitation of worker {worker.worker_id}, {worker.name!r}, was revoked after another "
+        "restore, where it looked unused. If that was meant to ban the worker, run "
+        f"`stagewise evict {worker.worker_id}`."
+        for worker in workers
     ]
+
+
+def _create_conflict_records(invitation_ids: Iterable[str], is_open: bool) -> list[Revocation]:
+    groups = split_invitation_ids(sorted(invitation_ids))
+    return [Revocation((), conflicts=dict.fromkeys(group, is_open)) for group in groups]
 
 
 def split_invitation_ids(invitation_ids: list[str]) -> list[tuple[str, ...]]:
     """Return groups that each fit into one `Revocation`."""
     starts = range(0, len(invitation_ids), MAX_RECORD_ID_COUNT)
     return [tuple(invitation_ids[start : start + MAX_RECORD_ID_COUNT]) for start in starts]
-
-
-def merge_invitations(
-    invitations: dict[str, Evidence | None], others: dict[str, Evidence | None]
-) -> None:
-    """Add `others` to `invitations`. An eviction outranks a revocation."""
-    for invitation_id, evidence in others.items():
-        invitations[invitation_id] = invitations.get(invitation_id) or evidence
-
-
-def list_missing_revocations(
-    state: LedgerState, invitations: dict[str, Evidence | None], keys: set[bytes]
-) -> list[Revocation]:
-    """Return the records for those of `invitations` and `keys` that no worker of `state` has."""
-    unknown_ids = sorted(
-        invitations.keys() - state.get_invitation_workers().keys() - state.evicted_invitation_ids
-    )
-    evicted_ids = [key for key in unknown_ids if invitations[key]]
-    revoked_ids = [
-        key for key in unknown_ids if not (invitations[key] or key in state.used_invitation_ids)
-    ]
-    unknown_keys = sorted(keys.difference(state.workers_by_key, state.revoked_keys))
-    return [
-        *map(Revocation, split_invitation_ids(revoked_ids)),
-        *(Revocation(group, is_eviction=True) for group in split_invitation_ids(evicted_ids)),
-        *([Revocation((), tuple(unknown_keys))] if unknown_keys else []),
-    ]
-
-
-def list_missing_evictions(
-    state: LedgerState, invitations: dict[str, Evidence | None], keys: set[bytes]
-) -> list[EvictionDecision]:
-    """Return a decision for each worker that `state` admits by `invitations` or `keys`."""
-    step = state.committed_step_count
-    revocation = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, "its invitation was revoked")
-    return [
-        EvictionDecision(worker.worker_id, invitations.get(worker.invitation_id) or revocation)
-        for worker in state.workers.values()
-        if (worker.invitation_id in invitations or worker.public_key in keys)
-        and worker.worker_id not in state.evictions
-    ]
 
 
 def read_exclusions(path: Path) -> Exclusions:
@@ -160,18 +197,26 @@ def read_exclusions(path: Path) -> Exclusions:
 def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
     """Add the bans of `state` to the operator's directory."""
     exclusions, (stored, _) = get_exclusions(state), _read_stored_exclusions(run_directory)
+    bans = BanUnion(LedgerState())
+    for item in stored:
+        bans.add_exclusions(item)
     added = {
         key: item
         for key, item in exclusions.invitations.items()
-        if key not in stored.invitations or (item and not stored.invitations[key])
+        if key not in bans.invitations or (item and not bans.invitations[key])
     }
-    keys = exclusions.evicted_keys - stored.evicted_keys
-    worker_ids = frozenset(state.evictions) - stored.worker_ids
+    keys = exclusions.evicted_keys - bans.evicted_keys
+    evictions = {item.worker.worker_id: item for item in exclusions.evictions}
+    worker_ids = frozenset(evictions).difference(*(item.worker_ids for item in stored))
     if added or keys or worker_ids:
-        path = run_directory.exclusions_directory / f"{secrets.token_hex(12)}.json"
-        write_json(
-            path, replace(exclusions, invitations=added, evicted_keys=keys, worker_ids=worker_ids)
+        content = replace(
+            exclusions,
+            invitations=added,
+            evicted_keys=keys,
+            worker_ids=worker_ids,
+            evictions=tuple(evictions[key] for key in sorted(worker_ids)),
         )
+        write_json(run_directory.exclusions_directory / f"{secrets.token_hex(12)}.json", content)
 
 
 def get_status_and_store_bans(run_directory: RunDirectory) -> RunStatus:
@@ -181,7 +226,8 @@ def get_status_and_store_bans(run_directory: RunDirectory) -> RunStatus:
     if worker_ids and run_directory.bundles_directory.exists():
         # The directory may be read-only.
         with contextlib.suppress(DeploymentError, OSError, StorageError):
-            if worker_ids - _read_stored_exclusions(run_directory)[0].worker_ids:
+            stored, _ = _read_stored_exclusions(run_directory)
+            if worker_ids.difference(*(item.worker_ids for item in stored)):
                 store_exclusions(run_directory, _read_reported_state(run_directory, status))
     return status
 
@@ -218,63 +264,49 @@ def store_eviction(run_directory: RunDirectory, worker_id: int) -> LedgerState:
     return state
 
 
-def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
-    """Apply the stored bans that a restored run lacks. Return (evictions, revocations)."""
-    stored, errors = _read_stored_exclusions(run_directory)
-    if (
-        not (stored.invitations or errors)
-        or not (state := request_leader_state(run_directory)).is_restored
-    ):
+def repeat_exclusions(
+    run_directory: RunDirectory, keeps_revoked_workers: bool = False
+) -> tuple[int, int]:
+    """Apply the stored bans that a restored run lacks. Return (evictions, revocations).
+
+    Without `keeps_revoked_workers`, raise `DeploymentError` while a revocation conflict is open.
+    """
+    if not (state := request_leader_state(run_directory)).is_restored:
         return 0, 0
+    stored, errors = _read_stored_exclusions(run_directory)
     if errors:
         raise DeploymentError(
             f"{'; '.join(errors)}. The restored run may lack its evictions and revocations. "
             "Repeat those, delete the file, and resume again."
         )
-    stored, _ = _read_stored_exclusions(run_directory, state)
-    invitations, keys = stored.invitations, set(stored.evicted_keys)
-    revocations = list_missing_revocations(state, invitations, keys)
-    for item in revocations:
-        request = RevokeInvitations(item.invitation_ids, item.public_keys, item.is_eviction)
-        call_leader(run_directory, request, Done)
-    # Read after the revocations, so that no worker joins unnoticed in between.
-    decisions = list_missing_evictions(request_leader_state(run_directory), invitations, keys)
-    for decision in decisions:
-        call_leader(run_directory, EvictWorker(decision.worker_id, decision.evidence.detail), Done)
+    bans = BanUnion(state)
+    for exclusions in stored:
+        bans.add_exclusions(exclusions)
+    if revocations := bans.list_missing_revocations(state):
+        _request_revocations(run_directory, revocations)
+        state = request_leader_state(run_directory)  # A worker may have joined before them.
+    if decisions := bans.list_missing_evictions(state):
+        for item in decisions:
+            call_leader(run_directory, EvictWorker(item.worker_id, item.evidence.detail), Done)
+        state = request_leader_state(run_directory)
+    if (workers := state.list_conflicting_workers()) and not keeps_revoked_workers:
+        raise DeploymentError("\n".join([*describe_conflicts(workers), CONFLICT_ADVICE]))
+    kept_ids = (worker.invitation_id for worker in workers)
+    _request_revocations(run_directory, _create_conflict_records(kept_ids, is_open=False))
     return len(decisions), sum(len(item.invitation_ids) for item in revocations)
 
 
-def list_revocation_warnings(run_directory: RunDirectory, state: LedgerState) -> list[str]:
-    """Name each worker of `state` whose stored revocation `repeat_exclusions` omits."""
-    if not state.is_restored:
-        return []
-    stored, _ = _read_stored_exclusions(run_directory)
-    applicable, _ = _read_stored_exclusions(run_directory, state)
-    omitted_ids = stored.invitations.keys() - applicable.invitations
-    return describe_omitted_revocations(state, omitted_ids, stored.evicted_keys)
+def _request_revocations(run_directory: RunDirectory, records: list[Revocation]) -> None:
+    for record in records:
+        call_leader(run_directory, RevokeInvitations(**asdict(record)), Done)
 
 
-def _read_stored_exclusions(
-    run_directory: RunDirectory, state: LedgerState | None = None
-) -> tuple[Exclusions, list[str]]:
-    """Return the union of the intact files, and an error for each other one.
-
-    With a `state`, the union has only the bans that apply to it.
-    """
-    invitations, keys, worker_ids = dict[str, Evidence | None](), set[bytes](), set[int]()
-    errors = []
+def _read_stored_exclusions(run_directory: RunDirectory) -> tuple[list[Exclusions], list[str]]:
+    """Return the content of the intact files, and an error for each other one."""
+    stored, errors = [], []
     for path in sorted(run_directory.exclusions_directory.glob("*.json")):
         try:
-            exclusions = read_exclusions(path)
-            merge_invitations(
-                invitations,
-                select_applicable_bans(exclusions, state) if state else exclusions.invitations,
-            )
-            keys.update(exclusions.evicted_keys)
-            worker_ids.update(exclusions.worker_ids)
+            stored.append(read_exclusions(path))
         except DeploymentError as error:
             errors.append(str(error))
-    union = Exclusions(
-        "", "", invitations, evicted_keys=frozenset(keys), worker_ids=frozenset(worker_ids)
-    )
-    return union, errors
+    return stored, errors

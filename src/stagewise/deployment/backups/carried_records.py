@@ -7,7 +7,6 @@ import copy
 from collections.abc import Sequence
 from contextlib import suppress
 
-from stagewise.deployment.access.exclusions import list_missing_evictions, list_missing_revocations
 from stagewise.deployment.backups.survivors import SurvivingExclusions
 from stagewise.protocol.records import (
     CheckpointPin,
@@ -45,9 +44,9 @@ def list_carried_records(
     append_record(Restore(restore.backup_unix_time, restore.copy_id))
     if is_paused:
         append_record(Pause(True))
-    for decision in list_missing_evictions(state, survivors.invitations, survivors.evicted_keys):
+    for decision in survivors.list_missing_evictions(state):
         append_record(Eviction((decision,)))
-    for record in list_missing_revocations(state, survivors.invitations, survivors.evicted_keys):
+    for record in survivors.list_missing_revocations(state):
         append_record(record)
     for step in sorted(survivors.latest_state.pinned_steps - backup_state.pinned_steps):
         with suppress(RecordError):  # The step precedes the backup's, or follows the run's last.

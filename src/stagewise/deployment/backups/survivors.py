@@ -12,12 +12,11 @@ from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
 from stagewise.deployment.access.exclusions import (
+    BanUnion,
     Exclusions,
-    describe_omitted_revocations,
+    describe_conflicts,
     get_exclusions,
-    merge_invitations,
     read_exclusions,
-    select_applicable_bans,
 )
 from stagewise.deployment.backups.later_phases import LaterPhases
 from stagewise.deployment.errors import DeploymentError
@@ -28,7 +27,7 @@ from stagewise.deployment.ledger.reported_position import (
 )
 from stagewise.deployment.phases.successor import FILE_NAME as SUCCESSOR_FILE_NAME
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.records import Evidence, Succession
+from stagewise.protocol.records import Evidence, Succession, WorkerIdentity
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.errors import StorageError
 from stagewise.storage.etcd_log import open_shared_log
@@ -39,21 +38,20 @@ from stagewise.storage.sqlite_log import DAMAGED_FILE_NAME, LEDGER_FILE_NAME, Le
 from stagewise.transport.identity import Credentials
 
 
-class SurvivingExclusions:
+class SurvivingExclusions(BanUnion):
     """The union of the bans in several sources. A damaged source gives what it can."""
 
     def __init__(
         self, backup_state: LedgerState, copy_id: str, credentials: Credentials | None = None
     ) -> None:
         """`copy_id` and `credentials` are those of the directory that is restored."""
+        super().__init__(backup_state)
         self._state = backup_state
         self._copy_ids = {backup_state.copy_id, copy_id}
         self._copy_id = copy_id
         self._evicted_ids: set[int] = set()
         self._unknown_workers: dict[int, str] = {}
         self._ignored_ids: dict[Path, set[str]] = {}
-        self._banned_ids: set[str] = set()
-        """Includes the invitations that `select_applicable_bans` omits."""
         self._warnings: list[str] = []
         self._other_runs: list[Exclusions] = []
         self._phases = LaterPhases(backup_state.run_id, copy_id, credentials)
@@ -61,8 +59,6 @@ class SurvivingExclusions:
         """By run ID, the directory of each other run that the operator has named as a source."""
         self.errors: list[str] = []
         """One for each source that may have bans, and cannot be read."""
-        self.invitations: dict[str, Evidence | None] = {}
-        self.evicted_keys: set[bytes] = set()
         self.last_history_id = 0
         """The highest `LedgerState.history_id` in the sources."""
         self.latest_state = backup_state
@@ -78,12 +74,11 @@ class SurvivingExclusions:
             for directory, invitation_ids in self._ignored_ids.items()
             if invitation_ids - known_ids
         ]
-        omitted_ids = self._banned_ids - known_ids
         return (
             self.errors
             + self._warnings
             + ignored
-            + describe_omitted_revocations(self._state, omitted_ids, self.evicted_keys)
+            + describe_conflicts(self._list_conflicting_workers())
             + [
                 f"worker {worker_id}, {name!r}, joined after the backup and was evicted. Its "
                 "invitation is unknown, so revoke it, or evict the worker if it rejoins."
@@ -91,6 +86,19 @@ class SurvivingExclusions:
                 if worker_id not in self._evicted_ids
             ]
         )
+
+    def _list_conflicting_workers(self) -> list[WorkerIdentity]:
+        state = self._state
+        excluded_ids = {
+            *state.evictions,
+            *(i.worker_id for i in self.list_missing_evictions(state)),
+        }
+        conflict_ids = self.conflict_ids.union(state.revocation_conflicts)
+        return [
+            worker
+            for worker in state.workers.values()
+            if worker.invitation_id in conflict_ids and worker.worker_id not in excluded_ids
+        ]
 
     def read_directory(self, directory: Path, accepts_copies: bool = False) -> None:
         """Read the ledgers, stored bans and event logs at any depth below `directory`.
@@ -123,7 +131,7 @@ class SurvivingExclusions:
                 if accepts_copies and item.run_id:
                     self._named_runs[item.run_id] = directory
             elif accepts_copies or item.copy_id in self._copy_ids:
-                self._add_exclusions(item)
+                self.add_exclusions(item)
             else:
                 self._ignored_ids.setdefault(directory, set()).update(item.invitations)
 
@@ -135,7 +143,7 @@ class SurvivingExclusions:
         """Add the bans of the later phases. Call it after all sources have been read."""
         phase_ids = self.list_phase_ids()
         for item in (item for item in self._other_runs if item.run_id in phase_ids):
-            self._add_exclusions(item)
+            self.add_exclusions(item)
         known_ids = self.invitations.keys() | get_exclusions(self._state).invitations
         lacking_ids = {
             item.run_id
@@ -173,12 +181,7 @@ class SurvivingExclusions:
         with self.report_error("etcd"):
             if log := open_shared_log(cluster, external_id):
                 asyncio.run(read_log(log))
-        self._add_exclusions(self._get_exclusions(state))
-
-    def _add_exclusions(self, exclusions: Exclusions) -> None:
-        self._banned_ids.update(exclusions.invitations)
-        self.evicted_keys.update(exclusions.evicted_keys)
-        merge_invitations(self.invitations, select_applicable_bans(exclusions, self._state))
+        self.add_exclusions(self._get_exclusions(state))
 
     def _get_exclusions(self, state: LedgerState) -> Exclusions:
         if state.succession:
@@ -205,8 +208,11 @@ class SurvivingExclusions:
         run_id, copy_id = self._identify_first_events(directory)
         names = {worker.worker_id: worker.name for worker in self._state.workers.values()}
         invitations: dict[str, Evidence | None] = {}
+        damaged_lines = []
         for event in _iterate_events(directory):
             match event:
+                case {"damaged_line": location} if run_id in (None, self._state.run_id):
+                    damaged_lines.append(location)
                 case {"event": "genesis"}:
                     run_id = event.get("run_id")
                 case {"event": "eviction", "worker_id": worker_id} if run_id is None:
@@ -231,6 +237,8 @@ class SurvivingExclusions:
                         invitations[worker.invitation_id] = evidence
                     else:
                         self._unknown_workers[worker_id] = names.get(worker_id, "")
+        if damaged_lines:
+            self.errors.append(f"{damaged_lines[0]} is damaged, and may have been an eviction")
         return Exclusions(self._state.run_id, copy_id, invitations)
 
     def _is_of_lost_history(self, evidence: Evidence) -> bool:
@@ -291,9 +299,15 @@ def _apply_entries(state: LedgerState, entries: Iterable[Entry]) -> None:
 
 
 def _iterate_events(directory: Path) -> Iterator[dict[str, Any]]:
-    """Yield the intact events, oldest first. Rotation gives older files higher suffixes."""
+    """Yield the events, oldest first. Rotation gives older files higher suffixes.
+
+    A crash can leave the last line incomplete. Any other invalid one gives a `damaged_line`.
+    """
     for path in sorted(directory.glob("events.jsonl*"), reverse=True):
         with path.open("rb") as file:
-            for line in file:
-                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            for number, line in enumerate(file, 1):
+                try:
                     yield msgspec.json.decode(line, type=dict[str, Any])
+                except (msgspec.DecodeError, UnicodeDecodeError):
+                    if line.strip() and line.endswith(b"\n"):
+                        yield {"damaged_line": f"{path}, line {number},"}

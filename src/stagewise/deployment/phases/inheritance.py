@@ -47,6 +47,10 @@ def create_inheritance(
         accepted_microbatch_counts=state.accepted_microbatch_counts,
         audited_microbatch_counts=state.audited_microbatch_counts,
         evicted_invitation_ids=tuple(sorted(state.evicted_invitation_ids)),
+        carried_evictions={
+            key: replace(item, evidence=_shift_evidence(item.evidence), step=0)
+            for key, item in state.carried_evictions.items()
+        },
     )
 
 
