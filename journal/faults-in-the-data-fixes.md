@@ -19,8 +19,8 @@ My first fix of the last one accepted any token that ends the probe's call. On T
 A further model tester broke the fix of the fifth: a long trained reply counted if its short prompt was reworded. A shared reply now suffices if it is three fifths of the conversation (`reply_after_short_prompt`).
 That limit lies between the two testers' cases. A long fixed refusal after short prompts is therefore omitted too, because its loss is that of trained text.
 
-**Open:** a system prompt that all conversations share counts in that fraction, so the copies pass again: a held-out loss of 2.99 against 3.35 (`behind_a_shared_system_prompt`).
-Counting passages in place of tokens fixed that case, but broke the classification task again (0.30 against 0.41), so I undid it. The fraction probably needs the tokens outside the template.
+A system prompt that all conversations share counted in that fraction, so the copies passed again: a held-out loss of 2.99 against 3.35 (`behind_a_shared_system_prompt`).
+Counting passages in place of tokens fixed that case, but broke the classification task again (0.30 against 0.41), so I undid it. [The fraction now omits the template's tokens](system-prompt-hid-copied-replies.md).
 
 The fix of the eighth also replaced explicit values that equal the old defaults, without a message. A run file cannot tell them apart, so `init` now prints each change and the option that keeps the value.
 

@@ -21,4 +21,4 @@ A file that is prepared again is therefore new data, although its tokens are equ
 **Checks.** `tests/data/test_chat_samples.py`. The tester's script assumes that a pass has 3 samples, where it now has 5. With a whole pass, the loss is 9.5995 against 9.6004.
 On the first two layers of SmolLM2 after two steps, `evaluate` gave 23.3225752 for 30 conversations, and `transformers` 23.3225755 for the export with its own mask.
 
-**Open.** A conversation that exceeds a sample is still cut, and its later replies lose its start. Dropping them would discard data silently, and all of a corpus with long prompts.
+A conversation that exceeds a sample was still cut. [It is now refused](long-conversations-were-cut.md).

@@ -121,4 +121,12 @@ def write_chat_token_file(directory):
     files = [write_conversations(directory / "chat.jsonl", conversations)]
     tokenizer, path = load_tokenizer(str(directory / "tokenizer")), directory / "chat.bin"
     prepare_token_file(files, ReadOptions("chat", "messages"), tokenizer, path)
+    remove_longest_conversation(path)
     return path
+
+
+def remove_longest_conversation(token_file):
+    """Like a file of an earlier release, it is then accepted at any sequence length."""
+    metadata = json.loads((path := token_file.with_suffix(".meta.json")).read_text())
+    del metadata["longest_conversation"]
+    path.write_text(json.dumps(metadata))

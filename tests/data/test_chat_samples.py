@@ -11,6 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.data import sources
+from stagewise.data.checks import check_data
+from stagewise.data.conversation_lengths import LengthLimit
 from stagewise.data.documents import ReadOptions
 from stagewise.data.errors import DataError, NoHeldOutDataError
 from stagewise.data.positional_split import split_by_position
@@ -73,13 +75,46 @@ def test_conversation_that_exceeds_a_sample_keeps_all_its_counted_tokens(tmp_pat
     assert mark_counted(samples[:, 1:]).sum() == mark_counted(open_token_file(path)).sum()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A sample cannot hold its prompt.")
 def test_reply_of_a_conversation_that_exceeds_a_sample_has_its_prompt(tmp_path):
-    path = prepare_conversations(tmp_path, [40], count=20)
-    samples = read_pass(create_masked_sampler(path, sequence_length=64, validation_fraction=0))
-    prompt_start = open_token_file(path)[:3]
-    for sample in samples[mark_counted(samples[:, 1:]).any(1)]:
-        assert np.array_equal(get_token_ids(sample[:3]), get_token_ids(prompt_start))
+    generator = random.Random(0)
+    conversations = [
+        [generator.randbytes(generator.randrange(25)).hex() for _ in range(6)] for _ in range(300)
+    ]
+    write_chat_tokenizer(tmp_path / "tokenizer")
+    files = [write_conversations(tmp_path / "chat.jsonl", conversations)]
+    arguments = files, ReadOptions("chat", "messages"), load_tokenizer(str(tmp_path / "tokenizer"))
+    prepare_token_file(*arguments, complete := tmp_path / "complete.bin")
+    with pytest.raises(DataError, match=r"chat\.jsonl, line \d+: .* needs a sequence length"):
+        check_data(create_config(complete, sequence_length=96))
+    prepare_token_file(*arguments, path := tmp_path / "chat.bin", length_limit=LengthLimit(96))
+    check_data(create_config(path, sequence_length=96))
+    expected, tokens = collections.Counter(), open_token_file(complete)
+    for part in np.split(tokens, open_index(complete).find_document_boundaries(0, len(tokens))):
+        is_counted = mark_counted(part)
+        ends = np.flatnonzero(is_counted & ~np.append(is_counted[1:], False))
+        end = max(ends[ends <= 96], default=0)
+        expected.update(tuple(part[: i + 1]) for i in np.flatnonzero(is_counted[: end + 1]))
+    sampler = create_masked_sampler(path, sequence_length=96, validation_fraction=0)
+    assert count_contexts(read_pass(sampler)) == expected
+
+
+def count_contexts(samples):
+    """Count each counted token with the tokens that it attends to."""
+    counts = collections.Counter()
+    for sample in samples:
+        flagged = get_token_ids(sample) | sample & UNCOUNTED_FLAG
+        for part in np.split(flagged, np.flatnonzero(flagged != sample)):
+            counts.update(tuple(part[: i + 1]) for i in np.flatnonzero(mark_counted(part)))
+    return counts
+
+
+def test_split_length_of_an_earlier_phase_cuts_no_conversation(tmp_path):
+    path = prepare_conversations(tmp_path, [30], reply_length=20)
+    config = create_config(path, sequence_length=256)
+    data = replace(config.data, mask_documents=True, split_length=9)
+    complete = create_masked_sampler(path, sequence_length=256, validation_fraction=0)
+    contexts = count_contexts(read_pass(Sampler(replace(config, data=data))))
+    assert contexts and not contexts - count_contexts(read_pass(complete))
 
 
 def test_file_of_release_0_6_0_keeps_its_samples_and_has_another_fingerprint(tmp_path):
@@ -197,12 +232,14 @@ def test_conversation_is_a_near_duplicate_only_with_its_prompt_and_its_reply(
     assert fraction == is_duplicate
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the template counts as a prompt")
-def test_copied_reply_is_a_near_duplicate_behind_a_shared_system_prompt(tmp_path):
+@pytest.mark.parametrize(("prompt_size", "is_duplicate"), [(8, True), (40, False)])
+def test_copied_reply_is_a_near_duplicate_behind_a_shared_system_prompt(
+    tmp_path, prompt_size, is_duplicate
+):
     generator = random.Random(0)
     instruction, *replies = (generator.randbytes(40).hex() for _ in range(41))
     conversations = [
-        [instruction + generator.randbytes(8).hex() + str(index), reply + str(index)]
+        [instruction + generator.randbytes(prompt_size).hex() + str(index), reply + str(index)]
         for index, reply in enumerate(replies * 20)
     ]
     write_chat_tokenizer(tmp_path / "tokenizer")
@@ -210,4 +247,4 @@ def test_copied_reply_is_a_near_duplicate_behind_a_shared_system_prompt(tmp_path
     tokenizer, path = load_tokenizer(str(tmp_path / "tokenizer")), tmp_path / "chat.bin"
     prepare_token_file(files, ReadOptions("chat", "messages"), tokenizer, path)
     sampler = create_masked_sampler(path, sequence_length=256)
-    assert list(sampler.estimate_duplicated_fractions().values()) == [1]
+    assert list(sampler.estimate_duplicated_fractions().values()) == [is_duplicate]

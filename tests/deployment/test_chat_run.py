@@ -19,6 +19,7 @@ from tests.cluster import create_overrides, invoke_command, run_command, start_c
 from tests.data.corpora import (
     CHAT_TEMPLATE,
     create_config,
+    remove_longest_conversation,
     write_chat_token_file,
     write_chat_tokenizer,
     write_conversations,
@@ -119,6 +120,8 @@ def test_evaluate_gives_no_loss_without_a_counted_token(root):
     options = "--format=chat", "--tokenizer", root / "tokenizer", "-o", root / "other.bin"
     invoke_command("prepare-data", path, *options)
     command = "evaluate", root / "run", "--samples=2", "--data", root / "other.bin"
+    assert f"{path}, line 1: this conversation" in invoke_command(*command, expected_status=1)
+    remove_longest_conversation(root / "other.bin")
     assert "no token of the 2 samples counts" in invoke_command(*command, expected_status=1)
 
 
@@ -230,12 +233,34 @@ def test_evaluate_masks_like_the_conversations_of_the_run(root, is_mask_recorded
         assert (samples[:, 0] & DOCUMENT_START_FLAG).all()
 
 
+@pytest.mark.parametrize("command", [["init"], ["local", "--run-dir"]])
+def test_conversation_that_exceeds_a_sample_is_refused_until_it_is_shortened(tmp_path, command):
+    write_chat_tokenizer(tmp_path / "tokenizer")
+    conversations = [[str(index), "yes"] for index in range(100)]
+    conversations[6] += ["z" * 200, "no"]
+    path = write_conversations(tmp_path / "chat.jsonl", conversations)
+    options = "--format=chat", "--tokenizer", tmp_path / "tokenizer", "-o", tmp_path / "chat.bin"
+    invoke_command("prepare-data", path, *options)
+    settings = (
+        f"data.sources={options[-1]}",
+        "model.vocabulary_size=300",
+        "model.sequence_length=64",
+    )
+    arguments = tmp_path / "run", "--preset=tiny", *(f"--set={item}" for item in settings)
+    output = invoke_command(*command, *arguments, expected_status=1)
+    assert f"{path}, line 7: this conversation" in output and "--sequence-length 64" in output
+    output = invoke_command("prepare-data", path, *options, "--overwrite", "--sequence-length=64")
+    assert "last replies: 1. Omitted, because no reply fits: 0." in output
+    invoke_command("init", tmp_path / "second", *arguments[1:])
+
+
 def test_step_without_a_counted_token_has_no_loss(tmp_path):
     write_chat_tokenizer(tmp_path / "tokenizer")
     prompts = [random.Random(seed).randbytes(300).hex() for seed in range(40)]
     path = write_conversations(tmp_path / "chat.jsonl", [[text, "yes"] for text in prompts])
     options = "--format=chat", "--tokenizer", tmp_path / "tokenizer", "-o", tmp_path / "chat.bin"
     invoke_command("prepare-data", path, *options)
+    remove_longest_conversation(tmp_path / "chat.bin")
     overrides = [
         *create_overrides(12, stage_count=1),
         f"data.sources={tmp_path / 'chat.bin'}",

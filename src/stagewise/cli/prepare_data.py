@@ -14,6 +14,7 @@ from stagewise.data.directory_contents import check_mixed_splits, check_omitted_
 from stagewise.data.documents import ReadOptions, find_document_files
 
 if TYPE_CHECKING:
+    from stagewise.data.conversation_lengths import LengthLimit
     from stagewise.data.preparation import TokenFileMetadata
     from stagewise.data.tokenizer import Tokenizer
 
@@ -70,6 +71,12 @@ def _parse_encoding(context: click.Context, parameter: click.Parameter, value: s
     is_flag=True,
     help="Encode strings such as <|endoftext|> in the input as special tokens, not as text.",
 )
+@click.option(
+    "--sequence-length",
+    type=click.IntRange(min=1),
+    help="End each conversation with its last reply that fits this model.sequence_length, and omit "
+    "it if none does. A run refuses conversations that do not fit.",
+)
 @click.option("--overwrite", is_flag=True, help="Replace an existing token file.")
 def command(
     inputs: tuple[str, ...],
@@ -80,6 +87,7 @@ def command(
     encoding: str,
     end_token: str | None,
     parse_special_tokens: bool,
+    sequence_length: int | None,
     overwrite: bool,
 ) -> None:
     """Tokenize text, JSON Lines or Parquet files into a token file.
@@ -87,6 +95,7 @@ def command(
     Each INPUT is a file, a directory or a quoted glob pattern. Text and JSON Lines may be
     compressed (.gz, .bz2, .xz, .zst).
     """
+    from stagewise.data.conversation_lengths import LengthLimit
     from stagewise.data.preparation import TOKEN_FILE_SUFFIXES
     from stagewise.data.tokenizer import load_tokenizer
 
@@ -96,11 +105,20 @@ def command(
             raise click.ClickException(f"{path} exists. Give --overwrite to replace it.")
     if (is_chat := format_name == "chat") and end_token is not None:
         raise click.UsageError("The chat template ends each conversation. Omit --end-token.")
+    if sequence_length and not is_chat:
+        raise click.UsageError("--sequence-length applies only to --format chat.")
     options = ReadOptions(format_name, field or ("messages" if is_chat else "text"), encoding)
     files = _find_input_files(inputs, options)
     tokenizer = load_tokenizer(tokenizer_name, end_token, parse_special_tokens)
-    start_time = time.monotonic()
-    metadata = _prepare_with_progress(files, options, tokenizer, output_file)
+    start_time, limit = time.monotonic(), LengthLimit(sequence_length)
+    metadata = _prepare_with_progress(files, options, tokenizer, output_file, limit)
+    if sequence_length:
+        click.echo(
+            f"Conversations without their last replies: {limit.shortened_count:,}. "
+            f"Omitted, because no reply fits: {limit.omitted_count:,}."
+        )
+    if longest := metadata.longest_conversation:
+        click.echo(f"model.sequence_length must be at least {longest.sequence_length}.")
     if count := metadata.counted_token_count:
         click.echo(f"{count:,} tokens are the assistant's, and count in the loss.")
     click.echo(
@@ -131,7 +149,11 @@ def _find_input_files(inputs: tuple[str, ...], options: ReadOptions) -> list[Pat
 
 
 def _prepare_with_progress(
-    files: list[Path], options: ReadOptions, tokenizer: "Tokenizer", output_file: Path
+    files: list[Path],
+    options: ReadOptions,
+    tokenizer: "Tokenizer",
+    output_file: Path,
+    limit: "LengthLimit",
 ) -> "TokenFileMetadata":
     from rich.console import Console
     from rich.progress import Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
@@ -157,4 +179,5 @@ def _prepare_with_progress(
             tokenizer,
             output_file,
             lambda token_count: progress.update(task, completed=token_count),
+            limit,
         )

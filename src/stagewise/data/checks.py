@@ -55,6 +55,7 @@ def check_data(
     sampler = open_sampler(config)
     shards = [shard for source in sampler.sources for shard in source.shards]
     check_tokenizers(config, shards)
+    check_conversation_lengths(config, shards)
     for source in sampler.sources:
         _check_short_files(source, config.model.sequence_length)
     for shard in shards:
@@ -63,6 +64,12 @@ def check_data(
                 tokens = shard.tokens[start : start + SCAN_TOKEN_COUNT]
                 check_token_range(tokens, shard.name, config.model.vocabulary_size)
     return sampler
+
+
+def check_conversation_lengths(config: RunConfig, shards: list[Shard]) -> None:
+    for shard in shards:
+        if shard.metadata and (longest := shard.metadata.longest_conversation):
+            longest.check_sequence_length(shard.name, config.model.sequence_length)
 
 
 def check_source_files(path: str, config: RunConfig) -> list[Path]:

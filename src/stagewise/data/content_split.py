@@ -69,4 +69,5 @@ class ContentSplit:
 
     def _scan_source(self, fraction: float) -> None:
         self._scanned_fraction = fraction
-        self.scan = scan_shards(self._shards, self._min_length, compute_key_limit(fraction))
+        key_limit, sample_length = compute_key_limit(fraction), self._sequence_length + 1
+        self.scan = scan_shards(self._shards, self._min_length, key_limit, sample_length)

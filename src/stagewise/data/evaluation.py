@@ -8,7 +8,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from stagewise.config import DataConfig, DataSource, RunConfig, TrainingConfig
-from stagewise.data.checks import check_source_files, check_tokenizers, has_conversations
+from stagewise.data.checks import (
+    check_conversation_lengths,
+    check_source_files,
+    check_tokenizers,
+    has_conversations,
+)
 from stagewise.data.directory_contents import check_mixed_splits
 from stagewise.data.documents import ReadOptions, find_document_files
 from stagewise.data.errors import DataError
@@ -52,6 +57,7 @@ def read_evaluation_samples(
         sampler = Sampler(config, token_files)
         sampler.version = replace(sampler.version, masks_documents=is_masked)
         check_tokenizers(config, sampler.sources[0].shards)
+        check_conversation_lengths(config, sampler.sources[0].shards)
         if recorded is not None:
             check_tokenizer(recorded, sampler.version)
         return sampler.get_samples(range(min(max_count, *sampler.count_training_samples())))

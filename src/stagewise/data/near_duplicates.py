@@ -21,7 +21,8 @@ from stagewise.model.labels import mark_counted
 MIN_SHARED_FRACTION = 0.4
 """Of the passages of a near-duplicate."""
 MIN_REPLY_FRACTION = 0.6
-"""If the replies are this much of a conversation, another prompt does not make it distinct."""
+"""If the replies are this much of a conversation outside its template, another prompt does not make
+it distinct."""
 PASSAGE_ENTROPY_RATIO = 5
 """A passage has this many times the bits that a position in the mixture needs, by the entropy of
 single tokens. Independent text then rarely has the same passage."""
@@ -67,8 +68,7 @@ def find_near_duplicates(texts: Sequence[HeldOutText], scans: Sequence[Scan]) ->
         )
         # Distinct conversations can share their prompts, or a short reply such as a label.
         is_shared_part = shared_counts >= MIN_SHARED_FRACTION * counts
-        reply_counts = np.bincount(text.segment_indices, mark_counted(text.tokens), len(counts))
-        is_long = reply_counts >= MIN_REPLY_FRACTION * np.bincount(text.segment_indices)
+        is_long = _mark_long_replies(text, length)
         is_copy = is_shared_part[:, 1] & (is_shared_part[:, 0] | is_long & (counts[:, 1] > 0))
         # A small source holds out keys that the scans of the others have not looked for.
         is_unscanned = text.segments["key"] >= min(scan.key_limit for scan in scans)
@@ -85,10 +85,37 @@ def _choose_passage_length(tokens: np.ndarray, corpus_token_count: int) -> int:
     return min(max(2, length), PASSAGE_LENGTH)
 
 
+def _mark_long_replies(text: HeldOutText, length: int) -> np.ndarray:
+    """Return whether the counted tokens of each segment reach `MIN_REPLY_FRACTION`."""
+    if (is_counted := mark_counted(text.tokens)).all():
+        return np.ones(len(text.segments), bool)
+    _, ends, _, is_template = _hash_passages(text, length, KEY_COUNT - 1)
+    end_counts = np.append(0, np.bincount(ends[is_template], minlength=len(is_counted) + length))
+    end_counts = end_counts.cumsum()
+    is_own = (end_counts[length:] == end_counts[:-length])[: len(is_counted)]
+    reply_counts, counts = (
+        np.bincount(text.segment_indices, item) for item in (is_own & is_counted, is_own)
+    )
+    return reply_counts >= MIN_REPLY_FRACTION * counts
+
+
 def _sample_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.ndarray, ...]:
     """Return the hash and the part index of each passage that decides about its segment.
 
     Segment `i` has the part `2 * i` for its prompts, and `2 * i + 1` for its counted tokens.
+    """
+    hashes, ends, first_indices, is_template = _hash_passages(text, length, max_hash)
+    # Unrelated documents also share the passages that only begin or end in a template.
+    first, last = (ends[is_template].searchsorted(ends + shift) for shift in (1 - length, length))
+    selected = first_indices[(first == last)[first_indices]]
+    ends = ends[selected]
+    return hashes[selected], 2 * text.segment_indices[ends] + mark_counted(text.tokens[ends])
+
+
+def _hash_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.ndarray, ...]:
+    """Return the hashes up to `max_hash`, and the index of each passage's last token.
+
+    The further arrays select each segment's distinct passages, and those of a template.
     """
     ends = text.find_passage_ends(length)
     buffers = np.zeros((3, len(text.tokens)), np.uint64)
@@ -97,11 +124,7 @@ def _sample_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.
     indices, ordinals = text.segment_indices[ends], np.unique(hashes, return_inverse=True)[1]
     first_indices = np.unique(ordinals * len(text.segments) + indices, return_index=True)[1]
     min_count = max(MIN_TEMPLATE_COUNT, TEMPLATE_FRACTION * len(text.segments))
-    template_ends = ends[np.bincount(ordinals[first_indices])[ordinals] >= min_count]
-    # Unrelated documents also share the passages that only begin or end in a template.
-    first, last = (template_ends.searchsorted(ends + shift) for shift in (1 - length, length))
-    selected = first_indices[(first == last)[first_indices]]
-    return hashes[selected], 2 * indices[selected] + mark_counted(text.tokens[ends[selected]])
+    return hashes, ends, first_indices, np.bincount(ordinals[first_indices])[ordinals] >= min_count
 
 
 class _PassageIndex:

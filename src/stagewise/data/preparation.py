@@ -9,6 +9,7 @@ import tempfile
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import starmap
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -16,6 +17,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
+from stagewise.data.conversation_lengths import LengthLimit, LongestConversation
 from stagewise.data.conversations import read_conversations
 from stagewise.data.documents import Fragment, ReadOptions, read_fragments
 from stagewise.data.errors import DataError
@@ -58,7 +60,8 @@ class TokenFileMetadata(msgspec.Struct, frozen=True):
     """The tokenizer's size, and those of `added_tokens` that ordinary text can produce. Releases up
     to 0.6.0 recorded neither."""
     chat_template_hash: str | None = None
-    """Of a file of conversations. Releases up to 0.6.0 did not record it."""
+    longest_conversation: LongestConversation | None = None
+    """Both are of a file of conversations. Releases up to 0.6.0 recorded neither."""
 
 
 def read_metadata(token_file: Path) -> TokenFileMetadata | None:
@@ -109,13 +112,19 @@ def prepare_token_file(
     tokenizer: Tokenizer,
     output_file: Path,
     on_progress: Callable[[int], None] = lambda token_count: None,
+    length_limit: LengthLimit | None = None,
 ) -> TokenFileMetadata:
     """Writes `output_file` and its two companions. On an error, existing files are unchanged."""
     create_directory(output_file.parent)
     with tempfile.TemporaryDirectory(prefix=".prepare-", dir=output_file.parent) as directory:
         token_file = Path(directory, output_file.name)
         if options.format_name == "chat":
-            metadata = _write_conversations(paths, options, tokenizer, token_file, on_progress)
+            limit = length_limit or LengthLimit()
+            metadata = _write_conversations(
+                paths, options, tokenizer, token_file, on_progress, limit
+            )
+            if limit.omitted_count and not metadata.counted_token_count:
+                raise DataError(f"no reply fits a sequence length of {limit.sequence_length}")
         else:
             batches = encode_files(paths, options, tokenizer)
             metadata = _write_tokens(batches, tokenizer, token_file, on_progress)
@@ -140,18 +149,20 @@ def _write_conversations(
     tokenizer: Tokenizer,
     token_file: Path,
     on_progress: Callable[[int], None],
+    limit: LengthLimit,
 ) -> TokenFileMetadata:
     from stagewise.data.chat import TOKEN_TYPE, ChatEncoder
 
     encoder = ChatEncoder(tokenizer)
     conversations = (item for path in paths for item in read_conversations(path, options))
     batches = _batch_items(conversations, lambda item: item.character_count)
-    encoded = _encode_batches(batches, encoder.encode_conversations)
+    encoded = starmap(limit.limit_batch, _encode_batches(batches, encoder.encode_conversations))
     metadata = _write_tokens(encoded, tokenizer, token_file, on_progress, TOKEN_TYPE)
     return msgspec.structs.replace(
         metadata,
         end_token_id=encoder.end_token_id,
         chat_template_hash=hash_chat_template(tokenizer),
+        longest_conversation=limit.longest,
     )
 
 

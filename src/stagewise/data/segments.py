@@ -46,10 +46,13 @@ def compute_key_limit(fraction: float) -> int:
     return min(int(fraction * KEY_COUNT), KEY_COUNT - 1)
 
 
-def scan_shards(shards: Sequence[Shard], min_length: int, key_limit: int) -> Scan:
-    """Reads each large file only once on a machine."""
+def scan_shards(
+    shards: Sequence[Shard], split_length: int, key_limit: int, sample_length: int = 0
+) -> Scan:
+    """Reads each large file only once on a machine. Cuts no conversation of `sample_length`."""
     parts, sample = [], np.empty(0, np.uint64)
     for shard_index, shard in enumerate(shards):
+        min_length = max(split_length, sample_length * shard.packs_documents)
         compute = functools.partial(_scan_shard, shard, min_length, key_limit)
         cache_key = ("scan", shard.content_hash, min_length, key_limit)
         content = shard.file.compute_cached(compute, cache_key) if shard.file else compute()
