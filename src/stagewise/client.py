@@ -146,7 +146,7 @@ class Run:
         *,
         step: int | None = None,
         dtype: Literal["float32", "bfloat16"] = "float32",
-        tokenizer: str | None = None,
+        tokenizer: str | os.PathLike[str] | None = None,
         allows_outdated: bool = False,
     ) -> int:
         """Like `stagewise export`. Return the number of steps that the model has been trained."""
@@ -156,4 +156,5 @@ class Run:
             location = parse_location(os.fspath(output))
         except ValueError as error:
             raise RunError(f"output is invalid: {error}") from error
-        return export_step(self._directory, location, step, dtype, tokenizer, allows_outdated)
+        name = None if tokenizer is None else os.fspath(tokenizer)
+        return export_step(self._directory, location, step, dtype, name, allows_outdated)

@@ -167,6 +167,7 @@ def test_documented_bot_invites_and_the_client_evicts_and_exports(tmp_path, monk
         ("2030-01-01 06:00:00 UTC", 6),
         (timedelta(hours=2), 2),
         (datetime(2030, 1, 3, tzinfo=UTC), 48),
+        (datetime(2030, 1, 3).date(), 48),
     ],
 )
 def test_expiry_is_parsed(expiry, expected_hours):

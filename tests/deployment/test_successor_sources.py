@@ -88,11 +88,24 @@ def test_copy_of_an_abandoned_phase_does_not_start(machines):
     assert "was abandoned" in output
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no source shows the change")
 def test_copy_of_an_abandoned_phase_does_not_start_without_its_predecessor(machines):
     hidden = machines.operator.rename(machines.root / "elsewhere")
+    copy = machines.root / "abandoned-copy"
+    try:
+        assert "no longer holds run" in invoke_command("start", copy, expected_status=1)
+        assert read_inheritance(RunDirectory(copy), allows_outdated=True)
+    finally:
+        hidden.rename(machines.operator)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no source shows the change")
+def test_phase_that_another_operator_has_abandoned_does_not_start(machines):
+    """The other operator's copy of the ended run's directory has recorded the replacement."""
+    hidden = machines.operator.rename(machines.root / "elsewhere")
+    (machines.root / "outdated").rename(machines.operator)
     try:
         with pytest.raises(DeploymentError):
             read_inheritance(RunDirectory(machines.root / "abandoned-copy"))
     finally:
+        machines.operator.rename(machines.root / "outdated")
         hidden.rename(machines.operator)

@@ -10,12 +10,18 @@ from stagewise.deployment.run_directory import RunDirectory
 
 @click.command("start")
 @pass_run_directory
-def command(run_directory: RunDirectory) -> None:
+@click.option(
+    "--allow-outdated",
+    "allows_outdated",
+    is_flag=True,
+    help="Start a next phase although the ended run's directory is no longer at its path.",
+)
+def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
     """Create the ledger of the new run in DIR. Waits up to a minute for a coordinator.
 
     A run needs this once. Nodes that restart continue the run without it.
     """
-    if start_run(run_directory):
+    if start_run(run_directory, allows_outdated):
         record_invitations(run_directory)
         click.echo("Started. Training begins when each stage has its workers.")
     else:

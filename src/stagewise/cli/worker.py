@@ -22,6 +22,7 @@ from stagewise.cli.worker_output import queue_standard_streams
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
+    VERIFIERS_FILE_NAME,
     discard_unused_invitation,
     open_identity,
     save_invitation,
@@ -139,7 +140,8 @@ def command(
     if is_check:
         _check_machine(device_name, preset)
         return
-    invitation, directory = select_invitation(invitation_argument, state_directory)
+    selection = click.get_current_context().with_resource(contextlib.ExitStack())
+    invitation, directory = select_invitation(invitation_argument, state_directory, selection)
     yields_gpu = device_name.startswith(("auto", "cuda")) and not shares_gpu and has_nvidia_driver()
     limits = Limits(hours, 1e9 * monthly_gb, GpuMonitor() if yields_gpu else None)
     can_pause = limits != Limits()
@@ -150,13 +152,15 @@ def command(
     options = NodeOptions(invitation, directory, device_name, name, *caps)
     run_once = functools.partial(run_node_in_child if can_pause else run_node, options)
     with open_identity(directory), contextlib.ExitStack() as output:
+        selection.close()
         output.enter_context(queue_standard_streams(directory / LOG_FILE_NAME))
         location = "" if device_name == "auto" else f" on {device_name}"
         click.echo(f"Joining run {invitation.run_id}{location}. Key in {directory}")
         click.echo(KERNEL_NOTICE)
         if not (directory / INVITATION_FILE_NAME).exists():  # Only an admission replaces it.
             save_invitation(directory, invitation)
-        supervisor = Supervisor(run_once, limits, DataUsage(directory))
+        is_enrolled = (directory / VERIFIERS_FILE_NAME).exists()
+        supervisor = Supervisor(run_once, limits, DataUsage(directory), is_enrolled=is_enrolled)
         with _exit_on_worker_error():
             try:
                 run_event_loop(_run_with_display(supervisor, output))

@@ -6,10 +6,12 @@ import sys
 from pathlib import Path
 
 import click
+import filelock
 
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
+    LOCK_FILE_NAME,
     find_last_state_directory,
     get_default_state_directory,
     read_invitation,
@@ -25,16 +27,25 @@ def _get_base_directory() -> Path:
     return Path(click.get_app_dir("stagewise"))
 
 
-def select_invitation(argument: str | None, directory: Path | None) -> tuple[Invitation, Path]:
-    """Prefer `argument`, then a piped line, then the saved invitation, and else ask for one."""
-    last_directory = directory or find_last_state_directory(_get_base_directory())
+def select_invitation(
+    argument: str | None, directory: Path | None, selection: contextlib.ExitStack
+) -> tuple[Invitation, Path]:
+    """Prefer `argument`, then a piped line, then the saved invitation, and else ask for one.
+
+    Other commands select no saved invitation until `selection` closes. Lock the directory first.
+    """
+    last_directory, base_directory = directory, _get_base_directory()
+    if not (argument or directory) and base_directory.exists():
+        selection.enter_context(filelock.FileLock(base_directory / LOCK_FILE_NAME))
+        last_directory = find_last_state_directory(base_directory)
     if not argument and last_directory and (last_directory / INVITATION_FILE_NAME).exists():
         argument = _read_piped_line()
         if not argument:
             return read_invitation(str(last_directory / INVITATION_FILE_NAME)), last_directory
+    selection.close()
     is_given = argument and argument != PROMPT_ARGUMENT
     invitation = read_invitation(str(argument) if is_given else _prompt_for_invitation())
-    return invitation, directory or get_default_state_directory(_get_base_directory(), invitation)
+    return invitation, directory or get_default_state_directory(base_directory, invitation)
 
 
 def _read_piped_line() -> str:

@@ -49,6 +49,8 @@ FIRST_EPOCH_TIMEOUT_SECONDS = 30.0
 START_RETRY_SECONDS = 0.25
 PENDING_START = b"pending\n"
 """The content of `new_run_marker` while the ledger may be on only one coordinator's disk."""
+OLD_CREDENTIALS_CAUSE = "still needs the credentials"
+"""Part of the error of a dial after a rotation, of which `Peers` keeps only the text."""
 UNKNOWN_OUTCOME = (
     "The change may still take effect. Repeat the command, or wait a minute for its connections "
     "to expire. Its outcome is then certain once `stagewise status` has a current answer from a "
@@ -177,7 +179,7 @@ def request_change(run_directory: RunDirectory, request: Message, reply_type: ty
         raise DeploymentError(f"interrupted. {UNKNOWN_OUTCOME}") from None
 
 
-def start_run(run_directory: RunDirectory) -> bool:
+def start_run(run_directory: RunDirectory, allows_outdated: bool = False) -> bool:
     """Have the coordinators create the ledger, which they never do by themselves.
 
     To a node, the loss of every disk looks the same as the first start. Return whether the
@@ -189,7 +191,8 @@ def start_run(run_directory: RunDirectory) -> bool:
             f"{run_directory.path} is a bundle, or its run has already started. Nodes that restart "
             "continue the run by themselves. After the loss of every disk, use `stagewise restore`."
         )
-    request = StartRun(run_directory.load_any_credentials().run_id, read_inheritance(run_directory))
+    inheritance = read_inheritance(run_directory, allows_outdated)
+    request = StartRun(run_directory.load_any_credentials().run_id, inheritance)
     deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
     while True:
         try:
@@ -236,6 +239,9 @@ def get_run_status(run_directory: RunDirectory, is_retry: bool = False) -> RunSt
             return msgspec.structs.replace(
                 status, is_current=False, warnings=(warning, *status.warnings)
             )
+        if OLD_CREDENTIALS_CAUSE in error.details and status.state == "stopped":
+            stalls = (Stall(None, str(error)),)  # Such nodes may still be training.
+            return msgspec.structs.replace(status, state="unknown", is_current=False, stalls=stalls)
         if error.is_stopped and run_directory.has_ledger():
             return status
         state = "stopped" if error.is_stopped else "stalled"

@@ -2,12 +2,12 @@
 
 import math
 import re
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 
 from stagewise.deployment.errors import DeploymentError
 from stagewise.protocol.eviction_text import format_time
 
-Expiry = str | datetime | timedelta
+Expiry = str | date | timedelta
 DURATION_PATTERN = re.compile(
     r"(\d+(?:\.\d+)?) ?(s|seconds?|min|minutes?|h|hours?|d|days?|w|weeks?)"
 )
@@ -18,7 +18,7 @@ UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 604_800}
 def resolve_expiry(expiry: Expiry, unix_time: float) -> int:
     """Return the Unix time of `expiry`, which must be after `unix_time`."""
     try:
-        value = _parse_expiry(expiry) if isinstance(expiry, str) else expiry
+        value = expiry if isinstance(expiry, datetime | timedelta) else _parse_expiry(str(expiry))
         if isinstance(value, timedelta):
             value += datetime.fromtimestamp(unix_time, UTC)
         text = format_time(value.timestamp())

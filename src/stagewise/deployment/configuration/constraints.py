@@ -4,7 +4,8 @@ from stagewise.config import REMOVED_ADDRESS, ClusterConfig, ModelConfig, RunCon
 from stagewise.coordinator.health import POLL_SECONDS
 from stagewise.deployment.configuration.limits import check_limits
 from stagewise.deployment.configuration.settings import SettingError, format_value
-from stagewise.model.layout import create_layout, find_layer_count_error
+from stagewise.deployment.errors import DeploymentError
+from stagewise.model.layout import create_layout, find_layer_count_error, validate_model
 from stagewise.protocol.framing import MAX_FRAME_BYTES
 from stagewise.protocol.settings import FIXED_KEY_PREFIXES, flatten_config
 from stagewise.training.schedule import resolve_schedule
@@ -101,6 +102,10 @@ def check_model(model: ModelConfig) -> None:
 
 def _check_stage_size(config: RunConfig) -> None:
     model = config.model
+    try:
+        validate_model(model)
+    except ValueError as error:
+        raise DeploymentError(f"{error}.") from None
     count = max(create_layout(model, index).parameter_count for index in range(model.stage_count))
     if count > MAX_STAGE_PARAMETER_COUNT:
         raise SettingError(

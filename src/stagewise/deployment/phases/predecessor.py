@@ -51,12 +51,12 @@ def read_predecessor(run_directory: RunDirectory) -> Predecessor | None:
     return predecessor
 
 
-def read_inheritance(run_directory: RunDirectory) -> bytes:
+def read_inheritance(run_directory: RunDirectory, allows_outdated: bool = False) -> bytes:
     """Return `Genesis.inheritance`. Without it, a phase would admit the evicted workers again."""
     if not (predecessor_id := run_directory.load_authority().predecessor_id):
         return b""
     if (predecessor := read_predecessor(run_directory)) and predecessor.inheritance:
-        _refuse_abandoned_phase(predecessor, predecessor_id)
+        _refuse_abandoned_phase(predecessor, predecessor_id, allows_outdated)
         return predecessor.inheritance
     remedy = (
         f"Run `stagewise init {run_directory.path}` to complete it."
@@ -68,12 +68,21 @@ def read_inheritance(run_directory: RunDirectory) -> bytes:
     )
 
 
-def _refuse_abandoned_phase(predecessor: Predecessor, predecessor_id: str) -> None:
+def _refuse_abandoned_phase(
+    predecessor: Predecessor, predecessor_id: str, allows_outdated: bool
+) -> None:
     """`--abandon-phase` removes the workers from the phase's directory, but not from its copies."""
     source = RunDirectory(Path(predecessor.directory))
+    if not source.list_credential_names() or source.load_any_credentials().run_id != predecessor_id:
+        if allows_outdated:
+            return
+        raise DeploymentError(
+            f"{source.path} no longer holds run {predecessor_id}, whose directory shows whether "
+            "--abandon-phase has replaced this phase. Put it or a link to it there, or pass "
+            "--allow-outdated if you know that no other phase has its workers."
+        )
     successor = read_successor(source)
-    is_replaced = successor and successor.replacement_count > predecessor.replacement_count
-    if successor and is_replaced and source.load_any_credentials().run_id == predecessor_id:
+    if successor and successor.replacement_count > predecessor.replacement_count:
         raise DeploymentError(
             f"this phase was abandoned, and the workers of run {predecessor_id} continue in run "
             f"{successor.run_id}. Use {successor.directory}."

@@ -1,4 +1,4 @@
-"""Open bugs of the operator's commands and of the Python client."""
+"""Unusual arguments of the operator's commands, and the status after a rotation."""
 
 import datetime
 
@@ -9,28 +9,24 @@ from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="`init` does not convert the error")
 @pytest.mark.parametrize("setting", ["sequence_length=70000", "intermediate_size=40000"])
 def test_oversized_model_is_refused_without_a_traceback(tmp_path, setting):
     options = "--preset=tiny", f"--set=model.{setting}"
     assert "at most 65536" in invoke_command("init", tmp_path / "run", *options, expected_status=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AttributeError, reason="no type is checked")
 def test_client_accepts_or_refuses_a_date_as_expiry(tmp_path):
     invoke_command("init", tmp_path, "--preset=tiny")
     with pytest.raises(stagewise.RunError, match="expir"):
         stagewise.Run(tmp_path).create_invitations(expires=datetime.date(2000, 1, 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AttributeError, reason="no type is checked")
 def test_client_accepts_or_refuses_a_path_as_tokenizer(tmp_path):
     invoke_command("init", directory := tmp_path / "run", "--preset=tiny")
-    with pytest.raises(stagewise.RunError, match="tokenizer"):
+    with pytest.raises(stagewise.RunError, match="missing is not a directory"):
         stagewise.Run(directory).export_model(tmp_path / "model", tokenizer=tmp_path / "missing")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no answer counts as a stop")
 def test_live_run_is_not_reported_as_stopped_after_a_rotation(tmp_path):
     with Machines(tmp_path, 1) as machines:
         machines.start_run()
