@@ -4,37 +4,36 @@
 
 Requires Linux, root and `ip`. A verifier's `WorkerLink` paces real-size requests through TLS to a
 worker's `Session` with an emulated device. Each has a temporary network namespace, and this process
-forwards their packets. Prints one JSON line.
+forwards their packets. Prints a JSON line for the verifier, and one for the uplink.
 """
 
 import argparse
 import asyncio
-import ctypes
-import fcntl
 import json
 import multiprocessing
-import os
-import random
-import select
 import statistics
-import struct
 import tempfile
 import time
-from collections import deque
 from pathlib import Path
 
-from benchmarks.goodput.kernel_links import CLONE_NEWNET, run_batch
+import psutil
+
+from benchmarks.goodput.lossy_path import (
+    VERIFIER_ADDRESS,
+    LossyPath,
+    add_path_options,
+    start_process,
+)
 from benchmarks.goodput.virtual.synthetic import SyntheticEngine
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId
-from stagewise.transport import tls
 from stagewise.transport.authority import (
     Authority,
 )
-from stagewise.transport.link import MEGABIT
+from stagewise.transport.link import MEGABIT, LinkProfile
 from stagewise.transport.system import SystemHost, create_host, run_event_loop
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind, TypicalOverheads
@@ -48,42 +47,8 @@ VALUE_COUNT = CONFIG.model.sequence_length * CONFIG.model.hidden_size
 OPERAND_SIZE, RESULT_SIZE = (int(bits * VALUE_COUNT / 8) for bits in (6.3, 3.9))
 UPLOAD_SIZE, DELTA_SIZE = (int(bits * LAYOUT.parameter_count / 8) for bits in (1.03, 0.53))
 SHARE_SIZE, AUDIT_COUNT, DEVICE_FLOPS = 17, 38, 15e12
-VERIFIER_ADDRESS, WORKER_ADDRESS, PORT = "192.0.2.1", "192.0.2.2", 21000
+PORT = 21000
 ATTEMPT = AttemptId(1, 0, 0)
-TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
-MAX_QUEUE_SECONDS = 0.1
-
-
-class Direction:
-    """A rate limit with a drop-tail queue, a delay and random loss, between two TUN devices."""
-
-    def __init__(self, source: int, target: int, mbit: float, options: argparse.Namespace) -> None:
-        self._source, self._target, self._rate = source, target, mbit * MEGABIT / 8
-        self._delay_seconds, self._loss = options.round_trip_ms / 2000, options.loss
-        self._packets = deque[tuple[float, bytes]]()
-        self._idle_time = 0.0
-
-    def forward_packets(self) -> None:
-        now = time.monotonic()
-        while self._packets and self._packets[0][0] <= now:
-            os.write(self._target, self._packets.popleft()[1])
-        try:
-            while packet := os.read(self._source, 2048):
-                if self._idle_time < now + MAX_QUEUE_SECONDS and random.random() >= self._loss:
-                    self._idle_time = max(self._idle_time, now) + len(packet) / self._rate
-                    self._packets.append((self._idle_time + self._delay_seconds, packet))
-        except BlockingIOError:
-            pass
-
-
-def enter_new_namespace(address: str) -> int:
-    """Return the file descriptor of its only device."""
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
-        raise OSError(f"unshare failed: {os.strerror(ctypes.get_errno())}")
-    device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"link0", TUN_WITHOUT_HEADER))
-    run_batch("ip -batch -", f"address add {address}/24 dev link0", "link set link0 up qlen 20000")
-    return device
 
 
 def send_request(link: WorkerLink, message: Message, kind: RequestKind, reply_size=0, queue=None):
@@ -129,6 +94,7 @@ async def measure_seconds(awaitable) -> float:
 async def run_verifier(host: SystemHost, options: argparse.Namespace) -> None:
     accepted = asyncio.get_running_loop().create_future()
     await host.network.listen(f"{VERIFIER_ADDRESS}:{PORT}", accepted.set_result)
+    options.is_listening.set()
     connection, typical = await accepted, TypicalOverheads(0.0, 0.0)
     connection.max_frame_bytes, connection.handler = UPLOAD_SIZE, lambda notification: None
     typical.pass_seconds = count_pass_flops(LAYOUT) / DEVICE_FLOPS
@@ -139,59 +105,51 @@ async def run_verifier(host: SystemHost, options: argparse.Namespace) -> None:
     for _ in range(7):
         await asyncio.sleep(1)
         hand_off_times.append(await measure_seconds(send_forward(link)))
+    start_cpu_seconds, start_loop_seconds = time.process_time(), time.thread_time()
     result = {
         "idle_hand_off_seconds": statistics.median(hand_off_times),
         "step_seconds": [await measure_seconds(run_step(link)) for _ in range(options.steps)],
         "estimated_mbit": [round(8 * rate / MEGABIT) for rate in link.timing.speed[:2]],
+        "cpu_seconds_per_step": round((time.process_time() - start_cpu_seconds) / options.steps, 2),
+        "loop_seconds_per_step": round(
+            (time.thread_time() - start_loop_seconds) / options.steps, 2
+        ),
+        "connection_count": len(psutil.Process().net_connections("tcp")) - 1,
     }
     if connection.is_closed:
         raise ConnectionError(connection.close_reason)
-    print(json.dumps(result))
+    print(json.dumps(result), flush=True)
 
 
 async def run_worker(host: SystemHost, options: argparse.Namespace) -> None:
-    await asyncio.sleep(1)
+    options.is_listening.wait()
     connection = await host.network.connect(f"{VERIFIER_ADDRESS}:{PORT}", "verifier-0")
     engine = SyntheticEngine(LAYOUT, CONFIG.compression, RESULT_SIZE)
     await Session(host, connection, engine, WorkerProgress(), DEVICE_FLOPS)._execute_requests()
 
 
-def start_node(run_node, identity, congestion_control: str, options) -> multiprocessing.Process:
-    def run_process() -> None:
-        tls.CONGESTION_CONTROL = congestion_control.encode()
-        run_event_loop(run_node(create_host(options.directory, identity), options))
-
-    process = multiprocessing.get_context("fork").Process(target=run_process, daemon=True)
-    process.start()
-    return process
+def start_node(run_node, host_arguments: tuple, options) -> multiprocessing.Process:
+    return start_process(
+        lambda: run_event_loop(run_node(create_host(options.directory, *host_arguments), options))
+    )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--verifier-tcp", default="bbr", help="its congestion control")
-    parser.add_argument("--worker-tcp", default="bbr")
-    parser.add_argument("--loss", type=float, default=0.001, help="of packets, in each direction")
-    parser.add_argument("--uplink-mbit", type=float, default=85.0)
-    parser.add_argument("--downlink-mbit", type=float, default=300.0)
-    parser.add_argument("--round-trip-ms", type=float, default=85.0)
-    parser.add_argument("--send-buffer-mib", type=int, default=4, help="the verifier's maximum")
+    add_path_options(parser)
+    parser.add_argument("--upload-cap-mbit", type=float, help="the volunteer's rate limit")
     parser.add_argument("--steps", type=int, default=3)
     options, credentials = parser.parse_args(), Authority.create().issue_credentials("verifier-0")
-    certificate = credentials.authority_certificate
+    cap = options.upload_cap_mbit and LinkProfile(options.upload_cap_mbit * MEGABIT)
     with tempfile.TemporaryDirectory() as directory:
-        options.directory = Path(directory)
-        devices = [enter_new_namespace(VERIFIER_ADDRESS)]
-        Path("/proc/sys/net/ipv4/tcp_wmem").write_text(
-            f"4096 16384 {options.send_buffer_mib << 20}"
-        )
-        verifier = start_node(run_verifier, credentials, options.verifier_tcp, options)
-        devices.append(enter_new_namespace(WORKER_ADDRESS))
-        worker = start_node(run_worker, certificate, options.worker_tcp, options)
-        downlink = Direction(*devices, options.downlink_mbit, options)
-        uplink = Direction(*reversed(devices), options.uplink_mbit, options)
-        while not select.select([verifier.sentinel, worker.sentinel], [], [], 0.0005)[0]:
-            downlink.forward_packets()
-            uplink.forward_packets()
+        options.directory, path = Path(directory), LossyPath(options)
+        options.is_listening = multiprocessing.Event()
+        path.enter_verifier_namespace()
+        verifier = start_node(run_verifier, (credentials, None, OPERAND_SIZE), options)
+        path.enter_worker_namespace()
+        worker = start_node(run_worker, (credentials.authority_certificate, cap), options)
+        path.forward_packets([verifier.sentinel, worker.sentinel])
+        print(json.dumps(path.summarize_uplink()))
 
 
 if __name__ == "__main__":

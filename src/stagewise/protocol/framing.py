@@ -25,6 +25,7 @@ from stagewise.protocol.worker import WORKER_MESSAGES
 HEADER = struct.Struct("<IBI")
 MAX_FRAME_BYTES = 2**31
 MAX_CALL_ID = 2**32 - 1
+MAX_SEGMENT_BYTES = 2 * TLS_RECORD_BYTES - HEADER.size
 MAX_PREALLOCATED_BYTES = 9 * 2**20
 """Covers a float32 hand-off of the 7B model. A larger buffer is outside the heap."""
 
@@ -45,6 +46,12 @@ class FrameKind(enum.IntEnum):
     """The body is empty."""
     CLOSE = 5
     """The body is the reason, in UTF-8."""
+    STRIPE_OFFER = 6
+    """This kind and the later ones belong to `transport.striping`."""
+    STRIPE_JOIN = 7
+    SEGMENT = 8
+    """The body is a part of another frame, and the call ID is a sequence number."""
+    SEGMENT_ACK = 9
 
 
 class FrameError(Exception):
@@ -185,7 +192,7 @@ class FrameParser:
 
     def _parse_header(self, data: memoryview) -> tuple[int, int, int]:
         size, kind, call_id = HEADER.unpack_from(data)
-        if not FrameKind.REQUEST <= kind <= FrameKind.CLOSE:
+        if not FrameKind.REQUEST <= kind <= FrameKind.SEGMENT_ACK:
             raise FrameError(f"unknown frame kind {kind}")
         if size > self.max_frame_bytes:
             raise FrameError(f"frame of {size} bytes exceeds the limit of {self.max_frame_bytes}")

@@ -45,6 +45,7 @@ class RateRecorder(RateEstimator):
         self._samples: list[tuple[int, float]] = []
 
     def add_sample(self, byte_count: int, seconds: float) -> None:
+        super().add_sample(byte_count, seconds)
         self._samples = [*self._samples[-15:], (byte_count, seconds)]
 
     def take_samples(self) -> list[tuple[int, float]]:

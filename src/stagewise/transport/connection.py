@@ -15,8 +15,10 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 from stagewise.protocol.base import Done, Failure, Message, RequestError
 from stagewise.protocol.framing import (
+    HEADER,
     MAX_CALL_ID,
     MAX_FRAME_BYTES,
+    MAX_SEGMENT_BYTES,
     FrameError,
     FrameKind,
     FrameParser,
@@ -92,6 +94,16 @@ class Stream(Protocol):
     def abort(self) -> None: ...
 
 
+class FrameWriter(Protocol):
+    """Sends the frames of a connection in segments. See `transport.striping`."""
+
+    queued_byte_count: int
+
+    def write_frame(self, parts: list[Buffer]) -> None: ...
+
+    def stop_striping(self) -> None: ...
+
+
 def refuse_message(message: Message) -> None:
     """The handler of a connection that expects only replies."""
     raise RequestError("unexpected_message", f"{type(message).__name__} is not expected here")
@@ -111,6 +123,11 @@ class Connection:
         """
         self.set_pacing_rate: Callable[[int], None] = lambda bytes_per_second: None
         """Limits the rate at which the kernel sends. The network sets it, if it has sockets."""
+        self.count_out_of_order_packets: Callable[[], int] = lambda: 0
+        """Packets that follow a lost one count. The network sets it, if it has sockets."""
+        self.stripe_handler: Callable[[int, int, memoryview], None] | None = None
+        """Gets the kind, call ID and body of each striping frame, and can raise `FrameError`."""
+        self.frame_writer: FrameWriter | None = None
         self.close_reason: str | None = None
         self.sent_byte_count = 0
         self.received_byte_count = 0
@@ -129,6 +146,7 @@ class Connection:
         self._parser = FrameParser(
             MAX_FRAME_BYTES, self._check_untrusted_header if peer_name is None else None
         )
+        self._segment_parser: FrameParser | None = None
         self._limits = TRUSTED_LIMITS
         if peer_name is None:
             self.max_frame_bytes = ANONYMOUS_MAX_FRAME_BYTES
@@ -174,7 +192,10 @@ class Connection:
     @property
     def queued_byte_count(self) -> int:
         """The bytes that were sent but have not yet reached the operating system."""
-        return 0 if self.is_closed else self._stream.get_write_buffer_size()
+        if self.is_closed:
+            return 0
+        striped_size = self.frame_writer.queued_byte_count if self.frame_writer else 0
+        return self._stream.get_write_buffer_size() + striped_size
 
     def call(
         self, request: Message, reply_type: type[Reply], max_reply_bytes: int = MAX_FRAME_BYTES
@@ -206,6 +227,8 @@ class Connection:
         if self.close_reason is not None:
             return
         reason = reason[:MAX_REASON_LENGTH]
+        if self.frame_writer is not None:
+            self.frame_writer.stop_striping()
         self._stream.write(encode_control_frame(FrameKind.CLOSE, reason))
         self._set_closed(reason)
         # The peer closes the socket. Closing it here with unread input would send a reset, which
@@ -214,10 +237,15 @@ class Connection:
 
     def abort(self, reason: str) -> None:
         """Like `close`, but discard the send queue at once, and with it `reason` if it waits."""
-        has_queue = self._stream.get_write_buffer_size() > 0
+        has_queue = self._stream.get_write_buffer_size() > 0 or self.queued_byte_count > 0
         self.close(reason)
         if has_queue:
             self._stream.abort()
+
+    def reset(self, reason: str) -> None:
+        """Like `abort`, but release the socket at once, so `reason` may not arrive."""
+        self.close(reason)
+        self._stream.abort()
 
     def set_rate_estimator(self, estimator: RateEstimator) -> None:
         self._parser.rate_estimator = estimator
@@ -237,8 +265,14 @@ class Connection:
 
     def send_keepalive(self) -> None:
         """Send an empty frame. A machine that has rebooted answers it with a reset."""
+        self._write_frame([encode_control_frame(FrameKind.KEEPALIVE)])
+
+    def send_control_frame(self, kind: FrameKind, call_id: int, *parts: Buffer) -> None:
+        """Send a striping frame on this connection's own stream. The caller bounds the queue."""
         if not self.is_closed:
-            self._write_frame([encode_control_frame(FrameKind.KEEPALIVE)])
+            frame = b"".join((HEADER.pack(sum(map(len, parts)), kind, call_id), *parts))
+            self.sent_byte_count += len(frame)
+            self._stream.write(frame)
 
     def receive_bytes(self, chunk: bytes | memoryview) -> None:
         """Dispatch every message that `chunk` completes."""
@@ -254,11 +288,33 @@ class Connection:
         except FrameError as error:
             self.close(str(error))
 
+    def receive_segment(self, content: bytes | memoryview) -> None:
+        """Dispatch every message that the next segment completes, or raise `FrameError`."""
+        if self.is_closed:
+            return
+        parser = self._segment_parser = self._segment_parser or FrameParser(
+            self.max_frame_bytes, self._check_untrusted_header
+        )
+        parser.max_frame_bytes = self.max_frame_bytes
+        parser.rate_estimator = self._parser.rate_estimator
+        self.received_byte_count += len(content)
+        is_valid = len(content) == MAX_SEGMENT_BYTES
+        for kind, call_id, body in parser.parse_chunk(content, self._clock()):
+            if kind >= FrameKind.STRIPE_OFFER:
+                raise FrameError(f"a segment contains a frame of kind {kind}")
+            is_valid, self.receive_bytes_per_second = True, parser.estimate_bytes_per_second()
+            self._dispatch_frame(kind, call_id, body)
+            if self.is_closed:
+                return
+        if not is_valid:  # This makes the limits of frames bound the number of segments.
+            raise FrameError(f"a segment of {len(content)} bytes completes no frame")
+
     def handle_stream_end(self, reason: str) -> None:
         """Release the connection after its stream has ended."""
         self._timer.cancel()
         # A reference cycle would stay until a full garbage collection, and fragment the heap.
         self._stream, self.set_pacing_rate = ClosedTransport(), lambda bytes_per_second: None
+        self.count_out_of_order_packets = lambda: 0
         if self.close_reason is None:
             self._set_closed(reason)
 
@@ -267,6 +323,7 @@ class Connection:
         self._timer.cancel()
         self._parser = FrameParser(self.max_frame_bytes)
         self.handler = refuse_message
+        self.stripe_handler = self._segment_parser = None
         if not self._closed.done():
             self._closed.set_result(reason)
         for pending in self._pending_calls.values():
@@ -277,15 +334,19 @@ class Connection:
         if self.close_reason is not None:
             return
         limit = min(MAX_QUEUED_FRAMES * self._parser.max_frame_bytes, MAX_QUEUED_BYTES)
-        if self._stream.get_write_buffer_size() > limit:
+        if self.queued_byte_count > limit:
             self.close(f"more than {limit} bytes are queued for a peer that reads too slowly")
             return
+        if self.frame_writer is not None:
+            self.sent_byte_count += sum(map(len, parts))
+            return self.frame_writer.write_frame(parts)
         for part in parts:
             self.sent_byte_count += len(part)
             self._stream.write(part)
 
     def _check_untrusted_header(self, size: int, kind: int, call_id: int) -> None:
-        limit = MAX_UNSOLICITED_FRAME_BYTES
+        is_segment = kind == FrameKind.SEGMENT and self.stripe_handler is not None
+        limit = MAX_SEGMENT_BYTES if is_segment else MAX_UNSOLICITED_FRAME_BYTES
         if kind == FrameKind.REPLY:
             pending = self._get_pending_call(call_id)
             limit = pending.max_reply_bytes
@@ -308,6 +369,12 @@ class Connection:
 
     def _dispatch_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         self._tick_frame_count += 1
+        if kind >= FrameKind.STRIPE_OFFER:
+            if self.stripe_handler is not None:
+                self.stripe_handler(kind, call_id, body)
+            elif self.peer_name is None:  # A worker with BBR ignores offers.
+                raise FrameError(f"a frame of kind {kind} follows no offer of stripes")
+            return
         is_trusted, bucket = self.peer_name is not None, self.unsolicited_frame_bucket
         if not (is_trusted or kind in (FrameKind.REPLY, FrameKind.CLOSE) or bucket.take_tokens()):
             raise FrameError(f"more than {bucket.tokens_per_second} unsolicited frames a second")
@@ -385,7 +452,7 @@ class Connection:
         if self._tick_frame_count or self.received_byte_count - received >= MIN_BYTES_PER_TICK:
             self._last_receive_tick = self._tick_count
         self._tick_frame_count = 0
-        queued = self._stream.get_write_buffer_size()
+        queued = self.queued_byte_count
         if not queued or self.sent_byte_count - queued - drained >= MIN_BYTES_PER_TICK:
             self._last_drain_tick = self._tick_count
         drained = self.sent_byte_count - queued

@@ -12,6 +12,7 @@ import logging
 import os
 import socket
 import ssl
+import struct
 import sys
 import tempfile
 import time
@@ -32,6 +33,8 @@ from stagewise.transport.link import ClosedTransport, Link, ShapedStream
 from stagewise.transport.peers import parse_address
 from stagewise.transport.resolver import resolve_host
 from stagewise.transport.server_sockets import create_server_sockets
+from stagewise.transport.striping.receiver import StripeAcceptor
+from stagewise.transport.striping.sender import StripeSender
 from stagewise.transport.token_bucket import TokenBucket
 from stagewise.transport.traffic import PROCESS_TRAFFIC
 
@@ -43,9 +46,11 @@ MAX_ANONYMOUS_CONNECTIONS = 4096
 # For each source address. A shared limit would let anyone lock out the trusted nodes.
 MAX_HANDSHAKE_BURST_COUNT, MAX_HANDSHAKES_PER_SECOND = 1000, 250
 
-_PROTOCOL_NAME = "stagewise/1"
+_PROTOCOL_NAME, _STRIPE_PROTOCOL_NAME = "stagewise/1", "stagewise-stripe/1"
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000
 _SO_MAX_PACING_RATE = 47
+_TCP_INFO = struct.Struct("224xI")
+"""Linux's `tcp_info`, up to `tcpi_rcv_ooopack`. Kernels before 5.4 return less."""
 _ACCEPT_RETRY_SECONDS = 0.1
 _MAX_ACCEPTS_PER_ITERATION = 128
 _BURST_GAP_SECONDS = 100e-6
@@ -70,12 +75,14 @@ class NewerCredentialsError(ConnectionError):
     """The peer has a later generation of the run's credentials than this trusted node."""
 
 
-def create_tls_context(identity: Credentials | bytes, is_server: bool) -> ssl.SSLContext:
+def create_tls_context(
+    identity: Credentials | bytes, is_server: bool, protocol_name: str = _PROTOCOL_NAME
+) -> ssl.SSLContext:
     """Create a context from a node's credentials, or from the authority's certificate alone."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_flags |= _X509_V_FLAG_NO_CHECK_TIME
-    context.set_alpn_protocols([_PROTOCOL_NAME])
+    context.set_alpn_protocols([protocol_name, *[_STRIPE_PROTOCOL_NAME] * is_server])
     if is_server:
         context.verify_mode = ssl.CERT_OPTIONAL
         context.num_tickets = 0
@@ -110,12 +117,15 @@ class _Channel(FrameProtocol):
         link: Link | None,
         accept: Callable[[Connection], None] | None = None,
         release: Callable[["_Channel"], None] | None = None,
+        stripes: StripeAcceptor | None = None,
     ) -> None:
         self.connection: Connection | None = None
         self.issuer_name: str | None = None
+        self.has_bbr = False
         self._link = link
         self._accept = accept
         self._release = release
+        self._stripes = stripes
         self._shaped_stream: ShapedStream | None = None
         self._read_buffer = memoryview(b"")
         self._may_read_ahead = self._reads_ahead = False
@@ -140,11 +150,15 @@ class _Channel(FrameProtocol):
         # The event loop's clock may have a resolution of 1 ms, too coarse for a rate estimate.
         self.connection = Connection(self._shaped_stream or self, peer_name, time.perf_counter)
         self.connection.set_pacing_rate = self._set_pacing_rate
+        self.connection.count_out_of_order_packets = self._count_out_of_order_packets
         # A worker's uplink is measured from the arrival of each frame.
         has_threads = transport.get_extra_info("slices_writes", False)
         self._may_read_ahead = has_threads and peer_name is not None
-        if session.selected_alpn_protocol() != _PROTOCOL_NAME:
+        protocol_name = session.selected_alpn_protocol()
+        if protocol_name not in (_PROTOCOL_NAME, _STRIPE_PROTOCOL_NAME):
             self.connection.close(f"incompatible versions: one side requires {_PROTOCOL_NAME}")
+        elif self._stripes is not None and protocol_name == _STRIPE_PROTOCOL_NAME:
+            self._stripes.accept_stripe(self.connection)
         elif self._accept is not None:
             self._accept(self.connection)
 
@@ -223,6 +237,13 @@ class _Channel(FrameProtocol):
             tcp_socket = self._transport.get_extra_info("socket")
             tcp_socket.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, bytes_per_second)
 
+    def _count_out_of_order_packets(self) -> int:
+        if sys.platform != "linux" or self._transport.is_closing():
+            return 0
+        tcp_socket = self._transport.get_extra_info("socket")
+        info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        return int(_TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))[0])
+
     def _flush_burst(self) -> None:
         burst, self._burst = self._burst, bytearray()
         self._write_slices(burst)
@@ -290,13 +311,18 @@ class TlsListener:
         self._get_handshake_bucket = functools.lru_cache(MAX_ANONYMOUS_CONNECTIONS)(
             lambda source: TokenBucket(MAX_HANDSHAKE_BURST_COUNT, MAX_HANDSHAKES_PER_SECOND)
         )
+        self._stripes = StripeAcceptor(raise_open_file_limit() // 4)
         self._tasks = list(map(self._start_accepting, servers))
+        self._tasks.append(asyncio.create_task(self._stripes.offer_stripes(self._list_connections)))
 
     def close(self) -> None:
         for task in self._tasks:
             task.cancel()
         for channel in list(self._channels):
             self._drop_channel(channel, "the node is shutting down")
+
+    def _list_connections(self) -> list[Connection]:
+        return [channel.connection for channel in self._channels if channel.connection is not None]
 
     def _start_accepting(self, server: socket.socket) -> asyncio.Task[None]:
         task = asyncio.create_task(self._accept_sockets(server))
@@ -326,7 +352,7 @@ class TlsListener:
         self._start_handshake(accepted, source)
 
     def _start_handshake(self, accepted: socket.socket, source: str) -> None:
-        channel = _Channel(self._link, self._accept, self._release_channel)
+        channel = _Channel(self._link, self._accept, self._release_channel, self._stripes)
         self._anonymous_sources[channel] = source
         self._channels[channel] = task = asyncio.create_task(self._start_tls(accepted, channel))
         task.add_done_callback(functools.partial(self._finish_handshake, channel))
@@ -394,11 +420,24 @@ class TlsNetwork:
 
     async def connect(self, address: str, peer_name: str) -> Connection:
         channel = _Channel(self._link)
+        connection = await self._dial(channel, self._client_context, address, peer_name)
+        if not (channel.has_bbr or isinstance(self._identity, Credentials)):
+            open_stripe = functools.partial(self._open_stripe, address, peer_name)
+            StripeSender(connection, open_stripe, time.perf_counter)
+        return connection
+
+    async def _open_stripe(self, address: str, peer_name: str) -> Connection:
+        context = create_tls_context(self._identity, False, _STRIPE_PROTOCOL_NAME)
+        return await self._dial(_Channel(self._link), context, address, peer_name)
+
+    async def _dial(
+        self, channel: _Channel, context: ssl.SSLContext, address: str, peer_name: str
+    ) -> Connection:
         try:
             host, port = parse_address(address)
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                 tcp_socket = await connect_socket(host, port)
-                await self._start_tls(self._client_context, peer_name, tcp_socket, channel)
+                await self._start_tls(context, peer_name, tcp_socket, channel)
         except (OSError, ValueError) as error:
             cause = str(error) or type(error).__name__
             if isinstance(error, ssl.SSLCertVerificationError):
@@ -433,6 +472,7 @@ class TlsNetwork:
         if sys.platform == "linux":
             with contextlib.suppress(OSError):  # Only root can load the kernel's module.
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, CONGESTION_CONTROL)
+                channel.has_bbr = True
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             await self._start_transport(tcp_socket, context, server_name, channel)
 

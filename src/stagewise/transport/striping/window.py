@@ -1,0 +1,44 @@
+"""The congestion window that all stripes of a connection share."""
+
+import math
+from collections import deque
+
+from stagewise.protocol.framing import MAX_SEGMENT_BYTES
+
+WINDOW_GAIN = 1.5
+"""Relative to the bandwidth-delay product. The excess lets the rate grow, and bounds the queue."""
+ACK_DELAY_SECONDS = 0.01
+"""Allows for the event loops of both nodes."""
+MIN_WINDOW_BYTES = 2 * MAX_SEGMENT_BYTES
+RATE_SAMPLE_COUNT = 128
+
+
+class SharedWindow:
+    """Follows the delivery rate and the shortest round trip, as BBR's window does.
+
+    So the stripes together keep about half a round trip queued at a router, whatever their number.
+    """
+
+    def __init__(self, min_bytes_per_second: float) -> None:
+        self.size = MIN_WINDOW_BYTES
+        self._min_bytes_per_second = min_bytes_per_second
+        self._round_trip_seconds = math.inf
+        self._rates = deque[float](maxlen=RATE_SAMPLE_COUNT)
+
+    def estimate_capacity(self) -> float | None:
+        """Return bytes per second, or None with too few samples. The maximum is often too high."""
+        is_full = len(self._rates) == RATE_SAMPLE_COUNT
+        return sorted(self._rates)[RATE_SAMPLE_COUNT * 9 // 10] if is_full else None
+
+    def add_sample(self, byte_count: int, seconds: float, was_blocked: bool) -> None:
+        """`byte_count` bytes were acknowledged in the `seconds` that one segment was in flight.
+
+        Unless that segment had to wait for the window, the sample is only a lower bound.
+        """
+        sample, rate = byte_count / seconds, max(self._rates, default=0.0)
+        if was_blocked or sample > rate:
+            self._rates.append(sample)
+        self._round_trip_seconds = min(self._round_trip_seconds, seconds)
+        window_seconds = WINDOW_GAIN * self._round_trip_seconds + ACK_DELAY_SECONDS
+        size = window_seconds * max(sample, rate, self._min_bytes_per_second)
+        self.size = max(int(size), MIN_WINDOW_BYTES)
