@@ -2,3 +2,96 @@
 
 **The question for many machines.** With ten auditors, four stages on 32 cores took 57% longer than 0.6.0, and their CPU time doubled. One machine cannot run 16 stages at a speed at which
 its cores do not interfere. So what does a step take at 16 × 30 workers, what do its attempts wait for, and how much do changing links, a slow verifier and a failover cost?
+
+## Method
+
+`home` with 16 × 30 workers, 48 mixed attackers, two standby verifiers and three coordinators, at a quarter speed and without the ramp. Each stage's workers shared its verifier's machine.
+The machines were virtual, with 6 or 8 AMD EPYC cores, and lost up to 32% of their processor time to other tenants. All times are in seconds of the 7B run, which are real seconds times 2.5.
+
+    python benchmarks/goodput/multi_machine.py --machines HOSTS --index I --secret TEXT --new --run-dir DIR --steps 2000 \
+        --hook benchmarks.goodput.trace.hook:record_node --attack mixed,count=48 --set training.overlap_ramp_steps=0 \
+        --set local.rate_scale=0.009765625 --set local.worker_gflops=9.15 --set local.delay_scale=0.4 \
+        --set local.verifier_count=18 --set local.coordinator_count=3    # and --set local.link_change_seconds=240
+    python -m benchmarks.goodput.trace.collect DIR I.json.xz             # on each machine
+    python -m benchmarks.goodput.trace.report --steps 16 60 --time-scale 2.5 *.json.xz
+
+The *limit* of a resource is the time that the busiest stage would need for the work that it really did in a step, if that resource were in full use at each of its workers.
+Bytes, devices, disks, processors and idleness are measured in each process. Four attempts overlap, so those shares are of whole steps and not only of the time up to the 90%.
+A *wait* is attributed to the first of these that is pending for the attempt at the stage: the optimizer, its own workers' passes, the flow elsewhere, upload parts, audits, its Reduce, and otherwise other stages.
+
+## Release 0.6.0, with four auditors
+
+A model tester measured this at `8343a86c`, with an earlier version of these scripts, in one run for each row.
+
+| Condition | Steps | Step | Limit by uplinks | Attempt: median; longest | Late workers a step |
+|---|--:|--:|--:|--:|--:|
+| Quiet | 58 | 12.2 | 9.4 | 48; 59 | 0.2 |
+| About one worker a step freezes | 38 | 13.2 | 9.2 | 52; 70 | 1.3 |
+| The leader freezes | | a gap of 48 | | | |
+| One verifier runs 50 ms of every 500 ms | 4 | 77 | | 242; 309 | 12 in 300 s |
+| Each link is redrawn every 10 minutes | 23 | 22.6 | | 84; 134 | 3.3 |
+
+| End of the phase: half; 90%; last | Quiet | Changing links |
+|---|---|---|
+| Workers' forward passes | 10.9; 15.3; 18.3 | 13.6; 22.4; 40.3 |
+| Workers' backward passes | 21.2; 25.8; 27.8 | 27.7; 37.9; 56.0 |
+| Workers' audits | 29.3; 34.9; 41.9 | 45.0; 56.0; 84.0 |
+| Workers' parts of uploads | 33.8; 39.5; 44.9 | 49.9; 60.5; 88.4 |
+| Verifiers' Reduce | 38.0; 43.1; 45.6 | 72.3; 79.3; 88.2 |
+| Verifiers' Prepare | 46.9; 47.7; 48.2 | 89.1; 89.6; 89.9 |
+
+The median quiet worker sent for 73% of the time, received for 44% and computed for 40%.
+
+## Before the work on speed: `765fa8ae`, with ten auditors
+
+One run of seed 0 for each column. Both evicted all 48 attackers and no other worker.
+
+| | Quiet, 44 steps | Changing links, 42 steps |
+|---|--:|--:|
+| **Step** | **15.1** | **29.0** |
+| Limit by devices; downlinks; uplinks | **13.2**; 10.7; 10.3 | 14.0; 11.0; 9.9 |
+| The same at the median stage | 9.9; 8.1; 9.0 | 10.4; 9.2; 9.0 |
+| Attempt: median; longest | 61; 81 | 96; 204 |
+| Longest time between commits | 28 | 173 |
+| Late workers a step | 0.02 | 2.9 |
+
+| End of the phase: half; 90%; last | Quiet | Changing links | Request: median; p99, quiet | With changing links |
+|---|---|---|---|---|
+| Workers' forward passes | 9.5; 14.0; 17.8 | 15.8; 28.1; 37.8 | 0.55; 2.1 | 0.35; 5.0 |
+| Workers' backward passes | 20.5; 24.1; 26.0 | 32.8; 49.3; 63.4 | 0.50; 1.7 | 0.32; 4.2 |
+| Workers' parts of uploads | 33.5; 37.5; 44.2 | 57.7; 69.4; 96.3 | 0.68; 1.8 | 0.65; 3.9 |
+| Workers' audits | 37.8; 43.4; **57.7** | 61.6; 75.0; **109.2** | 0.48; 1.6 | 0.55; 3.7 |
+| Verifiers' Reduce | 46.6; 50.5; 57.9 | 86.7; 96.4; 106.2 | | |
+| Verifiers' Prepare | 59.6; 60.1; 60.3 | 107.1; 107.4; 107.6 | | |
+
+| Percent of the time | Sending | Receiving | Computing | On disk | Idle | On a core | Waiting for a core |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Median worker, quiet | 57 | 71 | 72 | 0 | 7 | 11 | 2 |
+| Busiest worker for each, quiet | 97 | 100 | 95 | 0 | | 17 | 13 |
+| Median verifier, quiet | 62 | 19 | | 3 | 30 | 49 | 2 |
+| Median worker, changing links | 32 | 38 | 38 | 0 | 39 | 6 | 2 |
+| Median verifier, changing links | 34 | 10 | | 1 | 61 | 33 | 2 |
+
+| Seconds that an attempt waits for | Mean stage, quiet | The stage that ends last, quiet | Mean stage, changing | Last stage, changing |
+|---|--:|--:|--:|--:|
+| Its own workers' passes | 13.7 | 14.8 | 32.0 | 40.1 |
+| Other stages' passes | 8.2 | 5.7 | 14.3 | 13.4 |
+| Upload parts, mostly beside audits | 14.8 | 22.2 | 19.1 | 30.7 |
+| Audits alone | 6.1 | 14.7 | 12.3 | 22.9 |
+| The verifier's sum | 0.2 | 0.2 | 0.3 | 0.9 |
+| Other stages' Reduce, and earlier steps | 14.9 | 0.1 | 29.8 | 7.2 |
+| The optimizer and the disk | 1.3 | 1.4 | 0.9 | 0.9 |
+
+**Why the last ones were last.**
+
+- **Quiet: more work, unevenly spread.** Stage 10 ended last in 36 of 44 steps, 10 s after the median stage. It has the least downlink in total, and its last auditor was an ordinary worker with a backlog.
+  I had suspected the processors, because the CPU time had doubled. They do not limit.
+- **The last stage is a second limit,** which I had not expected. Its output head makes a pass a third dearer, so eleven repetitions keep its 27 devices busy for 13.2 s a step. That is above the target of 12.5 s.
+- **Changing links: the tail, and waiting for it.** The last auditor had 0.39 times the median downlink, and its link had changed during the attempt in 18 of 42 steps.
+  In the two longest gaps, one slow upload held its stage for 60 to 90 s. Then all of the stage's workers uploaded again, and were audited again.
+
+| Fault in the quiet run | Times between commits | Lost step times |
+|---|--:|--:|
+| A verifier freezes for 200 s | 82 | 4.4 |
+| It resumes, and its stage moves back | 69 | 3.5 more |
+| A verifier runs 50 ms of every 500 ms, for 300 s | 29, 209, and over 60 | The stage never moved |
