@@ -55,6 +55,7 @@ class RateEstimator:
             self._long_samples.append(sample)
         elif byte_count >= TLS_RECORD_BYTES and self._are_long_samples_outdated():
             self._long_samples.clear()
+        self._discard_superseded_samples()
         samples = self._long_samples or self._record_samples or self._rate_samples
         if samples[-1] is sample:
             self._trimmed_rate = _compute_trimmed_rate(samples)
@@ -67,6 +68,14 @@ class RateEstimator:
         """Keep `bytes_per_second` only until the next sample."""
         for samples in (self._rate_samples, self._record_samples, self._long_samples):
             samples.clear()
+
+    def _discard_superseded_samples(self) -> None:
+        """Longer frames lose their precedence once all recent frames are shorter, and took time."""
+        recent = self._rate_samples
+        if all(seconds > 0 for _, seconds in recent):
+            for samples in (self._long_samples, self._record_samples):
+                if samples and samples[-1] not in recent:
+                    samples.clear()
 
     def _are_long_samples_outdated(self) -> bool:
         """Requests are sized from the estimate, so a low one prevents the next long frame."""

@@ -153,6 +153,12 @@ class DeviceSpeed(Message, frozen=True):
     pass_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
 
+class DownlinkRate(Message, frozen=True):
+    """A notification of the rate at which the verifier's recent frames have arrived."""
+
+    bytes_per_second: Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+
+
 class Drain(Message, frozen=True):
     """The worker asks for no new work. The verifier disconnects it after the current attempt."""
 
@@ -462,6 +468,7 @@ WORKER_MESSAGES = (
     Ready,
     ShareLimit,
     DeviceSpeed,
+    DownlinkRate,
     Drain,
     LinkSample,
     Tensors,

@@ -14,6 +14,7 @@ from stagewise.protocol.worker import (
     MAX_TASK_SIZE,
     TRAINING_ACTIVITY,
     DeviceSpeed,
+    DownlinkRate,
     Drain,
     Progress,
     Ready,
@@ -107,6 +108,8 @@ class StageWorkers:
                 link.max_share_size = message.max_share_size
             elif isinstance(message, DeviceSpeed):
                 link.timing.declared_pass_seconds = message.pass_seconds
+            elif isinstance(message, DownlinkRate):
+                link.timing.set_declared_downlink(message.bytes_per_second)
             else:
                 connection.close(f"a worker may not send {type(message).__name__} after Ready")
                 raise RequestError("unexpected_message", type(message).__name__)

@@ -21,6 +21,7 @@ from stagewise.transport.host import Host
 from stagewise.worker.channels import RelayChannels
 from stagewise.worker.costs import count_pass_flops
 from stagewise.worker.device_speed import DeviceSpeedReporter
+from stagewise.worker.downlink_rate import DownlinkRateReporter
 from stagewise.worker.engine import Engine, can_batch
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
@@ -60,6 +61,7 @@ class Session:
         self._compute_rate = compute_rate
         self._device_free_time = 0.0
         self._speed = DeviceSpeedReporter(connection)
+        self._downlink = DownlinkRateReporter(connection)
         self._queue: deque[tuple[Message, asyncio.Future[Message]]] = deque()
         self._has_requests = asyncio.Event()
         self._declared_share_size = engine.max_share_size
@@ -137,6 +139,7 @@ class Session:
         if isinstance(message, WeightsChunk):
             self._progress.downloaded_bytes = message.offset + len(message.content)
             self._progress.download_total_bytes = self._engine.codecs.replica.full_size
+        self._downlink.report_change()
         reply = asyncio.get_running_loop().create_future()
         self._queue.append((message, reply))
         self._has_requests.set()

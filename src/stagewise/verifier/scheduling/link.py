@@ -7,6 +7,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain, count, dropwhile, islice, takewhile
 from operator import attrgetter
 from typing import Any, Protocol
@@ -33,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 # Of one queue. It bounds the delay of a hand-off if the worker is slower than predicted.
 MAX_PENDING_BULK_COUNT = 10
+RATE_TOLERANCE = 0.1
 # A reply may exceed the requested size by this much, so that a wrong size still gives a strike and
 # a task error fits.
 MAX_REPLY_SIZE_RATIO, REPLY_OVERHEAD_BYTES = 2, 16 * 1024
@@ -146,6 +148,8 @@ class WorkerLink:
         """By the hash of a replica whose delta is still queued, the requests that need it."""
         self._spare_transfers: list[SpareTransfer] = []
         self._pacer = Pacer()
+        self._paced_rates = 0.0, 0.0
+        """The uplink and the downlink from which `_pacer` has its loads."""
         self._pacing_timer: asyncio.TimerHandle | None = None
         self._head_start_time = 0.0
         self._head_start_byte_count = 0
@@ -408,7 +412,16 @@ class WorkerLink:
         if error is not None and request.is_awaited and not isinstance(error, RelayError):
             self.on_task_error()
         request.resolve_result(call.result() if error is None else None)
+        self._correct_pacer(now)
         self._advance_queues()
+
+    def _correct_pacer(self, now: float) -> None:
+        """Requests that were paced for a faster link would otherwise remain as a standing queue."""
+        rates = self.timing.uplink, self.timing.downlink
+        if not all(map(partial(math.isclose, rel_tol=RATE_TOLERANCE), rates, self._paced_rates)):
+            self._pacer, self._paced_rates = Pacer(), rates
+            for request in self.pending:
+                self._pacer.add_load(self.timing.predict_load(request.cost), now)
 
 
 def _get_attempt_number(request: Request) -> int:

@@ -247,6 +247,13 @@ class LinkTiming:
             for kind, item in self._slowness.items()
         }
 
+    def set_declared_downlink(self, bytes_per_second: float) -> None:
+        """A lie gains nothing: a low rate reduces its work, and a high one its deadlines."""
+        rate = min(max(bytes_per_second, MIN_BYTES_PER_SECOND), MAX_BYTES_PER_SECOND)
+        self.downlink = self._peak_download_rate = rate
+        self._downlinks.clear()
+        self._downlinks.append(rate)
+
     def record_download(self, size: int, start_time: float, was_queued: bool = False) -> None:
         """Record bytes that were sent without a pause, behind other requests if `was_queued`."""
         seconds = asyncio.get_running_loop().time() - start_time
