@@ -4,6 +4,7 @@
     any         Strike   UNVERIFIED, or EVICTED by the third unexpired strike or a final one
     verified    Failure  UNVERIFIED, with a longer backoff
     UNVERIFIED  Pause    UNVERIFIED, with the shortest backoff, unless it has paused recently
+    UNVERIFIED  Slowdown The same, but a few may follow each other
     any         Excuse   The same, with the shortest backoff
     UNVERIFIED  Pass     PROBATION after a recent strike, else BACKOFF until it ends, else ACTIVE
 
@@ -29,6 +30,8 @@ BACKOFF_FACTOR = 8
 """A failure multiplies the backoff by this. `MAX_BACKOFF_ATTEMPTS` without one divide it again."""
 MIN_PAUSE_INTERVAL_ATTEMPTS = 48
 """A hostile tenth of 480 workers can thus afford one pause in each attempt."""
+MAX_SLOWDOWN_BURST = 4
+"""Slowdowns share that mean interval, but an honest link can change this often in a row."""
 
 
 class State(enum.Enum):
@@ -73,6 +76,8 @@ class Outcome(enum.Enum):
     """A probe or a share that began after the last strike or failure has passed."""
     PAUSE = enum.auto()
     """The reply behind the last failure has arrived within `scheduling.task_timeout_seconds`."""
+    SLOWDOWN = enum.auto()
+    """The replies behind the last failure have shown that the worker's link has become slower."""
     EXCUSE = enum.auto()
     """That reply has a right result that the worker had to compute again, because it is gross."""
 
@@ -101,6 +106,10 @@ def apply_event(record: WorkerRecord, event: Event, attempt_number: int) -> Work
             return replace(record, is_verified=True)
         case State.UNVERIFIED, Outcome.PAUSE if attempt_number >= record.next_pause_attempt:
             return _shorten_backoff(record, attempt_number)
+        case State.UNVERIFIED, Outcome.SLOWDOWN:
+            end = max(record.next_pause_attempt, attempt_number) + MIN_PAUSE_INTERVAL_ATTEMPTS
+            if end <= attempt_number + MAX_SLOWDOWN_BURST * MIN_PAUSE_INTERVAL_ATTEMPTS:
+                return replace(_shorten_backoff(record, attempt_number), next_pause_attempt=end)
         case _, Outcome.EXCUSE if record.backoff_end > attempt_number:
             shortened = _shorten_backoff(record, attempt_number)
             return replace(shortened, next_pause_attempt=record.next_pause_attempt)

@@ -17,6 +17,7 @@ from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Sea
 from stagewise.verifier.attempt.early_uploads import EarlyUploads
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.attempt.reduction import Reduction
+from stagewise.verifier.attempt.rerouting import Rerouting
 from stagewise.verifier.attempt.shares import NO_MEMORY_CAUSE, Shares
 from stagewise.verifier.tasks import TensorRequest
 from stagewise.verifier.work_items import WorkItem, describe_hops
@@ -76,6 +77,7 @@ class Flow:
         total_count = len(plan.sample_ids) + plan.held_out_count
         shares.scheduled_held_out = list(range(len(plan.sample_ids), total_count))
         self._early_uploads = EarlyUploads(shares, total_count, reduction.uploads.start_upload)
+        self._rerouting = Rerouting(shares, total_count)
         self._inbox = inbox
         self._send = send
         self._flags: dict[int, int] = {}
@@ -100,7 +102,9 @@ class Flow:
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
         async with self._group:
             self._group.create_task(self._run_forward_pass())
+            watching = self._group.create_task(self._rerouting.watch_links())
             passed = await self._run_pass(Direction.BACKWARD)
+            watching.cancel()
             for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.
                 task.cancel()
         work_items = [self._shares.work_items[index] for index in passed]
@@ -222,10 +226,13 @@ class Flow:
     ) -> bool:
         """Return whether the worker delivered."""
         link = work_items[0].link
+        if self._rerouting.approve_move(link, len(work_items)):
+            return False
         if link in self._shares.active and await request(work_items):
             self._inbox.put(direction, _TaskResult(work_items))
             return True
-        self._shares.remove_link(link)
+        if not self._rerouting.pop_superseded(work_items):
+            self._shares.remove_link(link)
         return False
 
     async def _inspect_results(self, direction: Direction, work_items: list[WorkItem]) -> None:

@@ -41,8 +41,10 @@ class Shares:
         # A selected worker gets no probe, so an empty share would omit its test.
         tested_states = State.PROBATION, State.UNVERIFIED
         tested_ids = {key for key in links if detector.get_state(key) in tested_states}
-        required_ids = tested_ids | active.selection.starved_ids
-        self._router = Router(capacities, tasks.host.random, required_ids)
+        self.required_ids = tested_ids | active.selection.starved_ids
+        self._router = Router(capacities, tasks.host.random, self.required_ids)
+        self.delayed_links: set[WorkerLink] = set()
+        """The draw omits them while a peer has room. `Rerouting` sets it."""
         microbatch_count = self.pool.config.training.microbatch_count
         for worker_id, link in self.pool.links.items():
             link.share_size = self._router.predict_share_size(worker_id, microbatch_count)
@@ -51,6 +53,10 @@ class Shares:
         """Return False if workers are active, but the limit of each excludes this many more."""
         links = self.active.links.values()
         return not links or any(self._can_accept(link, microbatch_count) for link in links)
+
+    def has_preferred_link(self, microbatch_count: int) -> bool:
+        links = self.active.links.values()
+        return any(self._is_preferred(link, microbatch_count) for link in links)
 
     def blame_lowered_limits(self) -> None:
         """Call it if microbatches have no room. The selection relied on the declared limits."""
@@ -72,7 +78,7 @@ class Shares:
                 self._router.remove_worker(worker_id)
             elif self._is_preferred(link, microbatch_count) or (
                 self._can_accept(link, microbatch_count)
-                and not any(self._is_preferred(peer, microbatch_count) for peer in links.values())
+                and not self.has_preferred_link(microbatch_count)
             ):
                 self._share_sizes[link] += microbatch_count
                 return link
@@ -128,6 +134,7 @@ class Shares:
         is_starved = link.worker_id in self.active.selection.starved_ids
         return (
             self._can_accept(link, microbatch_count)
+            and link not in self.delayed_links
             and self.pool.detector.get_record(link.worker_id).is_verified
             and not (is_starved and self._share_sizes[link] + microbatch_count > 1)
         )

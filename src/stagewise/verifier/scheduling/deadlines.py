@@ -5,6 +5,7 @@ deadline. Each attempt drains a little of that sum, plus whatever most workers w
 """
 
 import asyncio
+import functools
 import logging
 
 from stagewise.config import RunConfig
@@ -81,9 +82,7 @@ class Deadlines:
 
     def compute_deadline(self, link: WorkerLink) -> float:
         """Return the seconds that the oldest request may take."""
-        allowed_seconds = link.timing.compute_allowed_seconds(
-            link.pending[0].cost, link.pending[0].uplink
-        )
+        allowed_seconds = link.compute_allowed_seconds()
         # A replacement costs a peer one more upload, so it does not pay after a shorter wait.
         upload_seconds = self._pool.capacity.upload_budget_seconds
         grace_seconds = max(MIN_GRACE_SECONDS, allowed_seconds / DEADLINE_RATIO, upload_seconds)
@@ -103,11 +102,10 @@ class Deadlines:
             and pool.can_replace(link)
         ):
             logger.info("worker %d is late: its delays add up to %.2f s", link.worker_id, seconds)
-            pool.deactivate_link(link)
+            self._abandon_link(link, can_pause=False)
 
     def _check_deadline(self, link: WorkerLink) -> None:
-        request, waited_seconds = link.pending[0], link.waited_seconds
-        allowed_seconds = link.timing.compute_allowed_seconds(request.cost, request.uplink)
+        waited_seconds, allowed_seconds = link.waited_seconds, link.compute_allowed_seconds()
         if waited_seconds <= allowed_seconds:  # Both limits below are longer.
             return
         deadline = self.compute_deadline(link)
@@ -127,25 +125,33 @@ class Deadlines:
         ):
             kind = link.pending[0].cost.kind.name
             logger.info("worker %d is late: %s after %.2f s", link.worker_id, kind, waited_seconds)
-            self._abandon_link(link)
+            self._abandon_link(link, can_pause=True)
 
-    def _abandon_link(self, link: WorkerLink) -> None:
-        """Peers take over at once. Only the reply shows whether the worker had merely paused."""
+    def _abandon_link(self, link: WorkerLink, can_pause: bool) -> None:
+        """Peers take over at once. Only the replies show a pause or a slower link."""
         detector, worker_id = self._pool.detector, link.worker_id
         record = detector.get_record(worker_id)
-        # In a backoff, the pause would also end the backoff of the earlier failure.
-        can_pause = record.is_verified and record.backoff_end <= detector.attempt_number
+        # In a backoff, the excuse would also end the backoff of the earlier failure.
+        has_excuse = record.is_verified and record.backoff_end <= detector.attempt_number
+        planned, records = link.timing.deadline_speed, list[object]()
+        uplink = max(planned.uplink, link.pending[0].uplink)
+        downlink = max(planned.downlink, link.pending[0].downlink)
         self._pool.deactivate_link(link)
-        request, records = link.pending[0], list[object]()
 
-        def report_pause(delay_seconds: float) -> bool:
-            if delay_seconds > self._timeout_seconds:
-                return False
+        def apply_excuse(outcome: Outcome) -> bool:
             if not records:  # The failure is not confirmed yet.
-                self._pool.confirm_blame(lambda: records and report_pause(delay_seconds))
+                self._pool.confirm_blame(lambda: records and apply_excuse(outcome))
             is_current = detector.get_record(worker_id) in records
-            return is_current and detector.apply_event(worker_id, Outcome.PAUSE)
+            return is_current and detector.apply_event(worker_id, outcome)
 
-        if can_pause:
+        def report_reply(is_oldest: bool, delay_seconds: float) -> bool:
+            ratio = max(uplink / link.timing.uplink, downlink / link.timing.downlink)
+            if ratio > DEADLINE_RATIO:
+                return apply_excuse(Outcome.SLOWDOWN)
+            is_pause = can_pause and is_oldest and delay_seconds <= self._timeout_seconds
+            return is_pause and apply_excuse(Outcome.PAUSE)
+
+        if has_excuse:
             self._pool.confirm_blame(lambda: records.append(detector.get_record(worker_id)))
-            request.report_pause = report_pause
+            for index, request in enumerate(link.pending):
+                request.report_pause = functools.partial(report_reply, index == 0)

@@ -86,7 +86,8 @@ class Request:
     result: asyncio.Future[Any]
     route: Route | None = None
     uplink: float = math.inf
-    """The planned one when the request was made. The worker can steer later estimates."""
+    downlink: float = math.inf
+    """Both as planned when the request was made. The worker can steer later estimates."""
     number: int = 0
     is_relayed: bool = False
     is_held: bool = False
@@ -95,15 +96,17 @@ class Request:
     send_time: float = 0.0
     load: Load = field(default_factory=Load)
     is_abandoned: bool = False
+    is_superseded: bool = False
+    """A peer repeats it. Its deadline still holds, or withholding would cause no failure."""
     report_pause: Callable[[float], bool] | None = None
     """Gets the delay of the reply, and returns whether it was a pause. That is no speed sample."""
     on_late_reply: Callable[[Any], None] | None = None
-    """Gets the reply if the request was abandoned."""
+    """Gets the reply if the request was abandoned or superseded."""
     on_malformed_reply: Callable[[str], None] | None = None
 
     @property
     def is_awaited(self) -> bool:
-        return self.has_deadline and not self.result.done()
+        return self.has_deadline and (self.is_superseded or not self.result.done())
 
     def resolve_result(self, reply: Message | None) -> None:
         if not self.result.done():
@@ -193,6 +196,46 @@ class WorkerLink:
             for arguments, count in counts.items()
         )
 
+    def compute_allowed_seconds(self, uses_device: bool = True) -> float:
+        """Return how long the oldest request may take.
+
+        A plan with lower rates does not extend it, while work that was planned earlier waits.
+        """
+        oldest = self.pending[0]
+        queued = (queue[0] for queue in self._queues.values() if queue)
+        requests = [oldest, *(item for item in chain(self.pending, queued) if item.is_awaited)]
+        uplink = max(request.uplink for request in requests)
+        downlink = max(request.downlink for request in requests)
+        return self.timing.compute_allowed_seconds(oldest.cost, uplink, downlink, uses_device)
+
+    def predict_wait_seconds(self, replica_hash: str | None = None) -> float:
+        """Return the time until a new request on `replica_hash` would be the oldest."""
+        loads = [request.load for request in self.pending]
+        if replica_hash in self._blocked:
+            for request in self._queues[Queue.WEIGHTS]:
+                loads.append(self.timing.predict_load(request.cost))
+                if getattr(request.message, "replica_hash", None) == replica_hash:
+                    break
+        return self._predict_seconds(loads)
+
+    def list_delayed_requests(self, max_seconds: float) -> list[Request]:
+        """Return the awaited hand-offs whose replies are predicted after `max_seconds`."""
+        loads = [request.load for request in self.pending]
+        delayed = [
+            request
+            for index, request in enumerate(self.pending)
+            if self._predict_seconds(loads[: index + 1]) > max_seconds
+        ]
+        for replica_hash, requests in self._blocked.items():
+            if self.predict_wait_seconds(replica_hash) > max_seconds:
+                delayed += requests
+        return [request for request in delayed if request.is_awaited and not request.is_superseded]
+
+    def supersede_request(self, request: Request) -> None:
+        """Resolve it to None. It is withdrawn unless it was sent."""
+        request.is_superseded = request in self.pending
+        request.resolve_result(None)
+
     def predict_delay(self) -> float:
         """Return `delay_seconds` after the queued parts of uploads, at the measured uplink."""
         timing = self.timing
@@ -220,7 +263,7 @@ class WorkerLink:
             message, reply_type, cost, queue, replica_hash, has_deadline, result, route
         )
         request.on_late_reply, request.on_malformed_reply = on_late_reply, on_malformed_reply
-        request.uplink = self.timing.deadline_speed.uplink
+        request.uplink, request.downlink, _ = self.timing.deadline_speed
         if isinstance(message, WeightsDelta):
             self._blocked.setdefault(message.replica_hash, [])
         if replica_hash in self._blocked:
@@ -262,12 +305,16 @@ class WorkerLink:
     def abandon_requests(self) -> None:
         """Resolve every request with a deadline to None."""
         for request in self.pending:
-            request.is_abandoned = True
+            request.is_abandoned, request.is_superseded = True, False
         for request in self._iterate_requests():
             if request.has_deadline:
                 request.resolve_result(None)
         for key, queue in self._queues.items():
             self._queues[key] = deque(request for request in queue if not request.has_deadline)
+
+    def _predict_seconds(self, loads: list[Load]) -> float:
+        """The longer the oldest request has taken, the longer it will probably still take."""
+        return max(sum_loads(loads)) + self.waited_seconds
 
     def _iterate_requests(self) -> Iterator[Request]:
         return chain(self.pending, *self._queues.values(), *self._blocked.values())
@@ -385,9 +432,7 @@ class WorkerLink:
         uses_device = not all(
             isinstance(item.message, FetchUpload) for item in islice(self.pending, 2)
         )
-        delay_seconds = service_seconds - timing.compute_allowed_seconds(
-            request.cost, request.uplink, uses_device
-        )
+        delay_seconds = service_seconds - self.compute_allowed_seconds(uses_device)
         if delay_seconds > 0 and not request.is_abandoned and self.is_awaited:
             timing.delay_seconds += delay_seconds
         self.pending.remove(request)
@@ -396,7 +441,7 @@ class WorkerLink:
         if error is None:
             payload_size = call.result().get_payload_size()
             self.on_reply(self, request, payload_size, service_seconds)
-            if request.is_abandoned and request.on_late_reply:
+            if (request.is_abandoned or request.is_superseded) and request.on_late_reply:
                 request.on_late_reply(call.result())
             if not (request.report_pause and request.report_pause(delay_seconds)):
                 timing.record_reply(
@@ -421,7 +466,8 @@ class WorkerLink:
         if not all(map(partial(math.isclose, rel_tol=RATE_TOLERANCE), rates, self._paced_rates)):
             self._pacer, self._paced_rates = Pacer(), rates
             for request in self.pending:
-                self._pacer.add_load(self.timing.predict_load(request.cost), now)
+                request.load = self.timing.predict_load(request.cost)
+                self._pacer.add_load(request.load, now)
 
 
 def _get_attempt_number(request: Request) -> int:

@@ -165,10 +165,10 @@ class ReplicaFeed:
 
     def _send_delta(self, link: WorkerLink, delta: WeightsDelta) -> asyncio.Future[Done | None]:
         link.replica_hashes = [delta.replica_hash, *link.replica_hashes][: delta.retained_count]
-        # Only a worker with admitted work has hand-offs that must pass between the parts.
+        # Only a worker with recent tasks has requests that must pass between the parts.
         # On a relay's link, a part also measures the downlink better than the whole.
         size, timing, route = len(delta.delta), link.timing, self.create_route(delta)
-        if route or self._get_attempt_number() < link.last_admitted_attempt + self._retained_count:
+        if route or self._get_attempt_number() < link.last_task_attempt + self._retained_count:
             size = timing.compute_part_size(timing.downlink, size)
         *offsets, last_offset = range(0, len(delta.delta), size)
         cost = RequestCost(RequestKind.TRANSFER, size)

@@ -166,6 +166,8 @@ class LinkTiming:
         """The times from request to reply for one hand-off, without the reply's transfer."""
         self._peak_download_rate = 0.0
         """Unlike `downlink`, it is never optimistic, even if all downloads were short."""
+        self._net_downlink = 0.0
+        """The same since the worker last declared its rate. No deadline depends on it."""
         self._downlinks = deque[float](maxlen=DOWNLINK_SAMPLE_COUNT)
 
     @property
@@ -205,21 +207,26 @@ class LinkTiming:
     def predict_load(self, cost: RequestCost, max_uplink: float = math.inf) -> Load:
         kind, count, typical = cost.kind, cost.microbatch_count, self._typical
         reply_size = cost.reply_size * (typical.compression_ratio if kind in HAND_OFF_KINDS else 1)
+        # Unlike the net rate, `downlink` can include the round trip of a download.
+        downlink = min(DEADLINE_RATIO * self.downlink, max(self.downlink, self._net_downlink))
         return Load(
-            # Unlike the peak, `downlink` includes the round trip of a download.
-            cost.request_size / min(DEADLINE_RATIO * self.downlink, self._get_peak_downlink()),
+            cost.request_size / downlink,
             cost.count_passes() * typical.pass_seconds + count * self._slowness.get(kind, 0.0),
             reply_size / min(self.uplink, max_uplink),
         )
 
     def compute_allowed_seconds(
-        self, cost: RequestCost, min_uplink: float = 0.0, uses_device: bool = True
+        self,
+        cost: RequestCost,
+        min_uplink: float = 0.0,
+        min_downlink: float = 0.0,
+        uses_device: bool = True,
     ) -> float:
         """Return how long a request may be the worker's oldest before it causes a delay."""
         uplink, downlink, slowness = self.deadline_speed
         slowness = slowness if uses_device else {}
         # An estimate that no download has confirmed can be far too high.
-        downlink = min(downlink, self._peak_download_rate or math.inf)
+        downlink = min(max(downlink, min_downlink), self._peak_download_rate or math.inf)
         speed = Speed(max(uplink, min_uplink), downlink, slowness)
         seconds = speed.predict_seconds(cost) + self._typical.predict_seconds(cost)
         if cost.kind in (RequestKind.WEIGHTS, RequestKind.TRANSFER):
@@ -250,7 +257,8 @@ class LinkTiming:
     def set_declared_downlink(self, bytes_per_second: float) -> None:
         """A lie gains nothing: a low rate reduces its work, and a high one its deadlines."""
         rate = min(max(bytes_per_second, MIN_BYTES_PER_SECOND), MAX_BYTES_PER_SECOND)
-        self.downlink = self._peak_download_rate = rate
+        self.downlink = self._net_downlink = rate
+        self._peak_download_rate = max(self._peak_download_rate, rate)
         self._downlinks.clear()
         self._downlinks.append(rate)
 
@@ -267,6 +275,7 @@ class LinkTiming:
         # A long round trip keeps `downlink` high, so it must not also excuse slow transfers.
         net_rate = size / max(seconds - self.round_trip_seconds, MIN_SLICE_SECONDS)
         self._peak_download_rate = max(self._peak_download_rate, rate, net_rate)
+        self._net_downlink = max(self._net_downlink, rate, net_rate)
 
     def record_reply(
         self, cost: RequestCost, service_seconds: float, total_seconds: float, payload_size: int
@@ -302,9 +311,6 @@ class LinkTiming:
             estimate = max(seconds, samples[-1])
             self._slowness_samples[kind] = [estimate] * SLOWNESS_SAMPLE_COUNT
             self._slowness = self._slowness | {kind: estimate}
-
-    def _get_peak_downlink(self) -> float:
-        return max(self.downlink, self._peak_download_rate)
 
     def _record_slowness(self, kind: RequestKind, seconds: float) -> None:
         """The median ignores a pause of the worker's process."""

@@ -1,0 +1,104 @@
+"""Moves hand-offs from a worker whose queue has become much longer than those of its peers.
+
+That is no failure: the worker keeps the rest of its share, and its deadlines. Requests that were
+already sent are repeated on a peer. See journal/changing-links.md.
+"""
+
+import asyncio
+import statistics
+from collections.abc import Sequence
+
+from stagewise.protocol.worker import Backward, Forward
+from stagewise.verifier.attempt.shares import Shares
+from stagewise.verifier.scheduling.deadlines import MIN_GRACE_SECONDS, TIMER_SECONDS
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.timing import DEADLINE_RATIO, RequestCost, RequestKind
+from stagewise.verifier.work_items import WorkItem
+
+MAX_DELAY_RATIO = 2
+"""A hand-off may wait for this multiple of the time that it would take on the median worker."""
+
+
+class Rerouting:
+    """Watches the active workers during the flow of one attempt."""
+
+    def __init__(self, shares: Shares, microbatch_count: int) -> None:
+        self._shares = shares
+        self._tasks = shares.tasks
+        self._assigned_count = microbatch_count
+        """A moved microbatch also keeps its memory on the first worker."""
+        self._superseded: set[WorkItem] = set()
+        self._planned_speeds = {link: link.timing.speed for link in shares.active.links.values()}
+        size = shares.tasks.codecs.hand_off_size
+        self._cost = RequestCost(RequestKind.BACKWARD, size, size)
+
+    async def watch_links(self) -> None:
+        """Run until cancelled."""
+        try:
+            while True:
+                await asyncio.sleep(TIMER_SECONDS)
+                self._update_delayed_links()
+        finally:
+            self._shares.delayed_links = set()
+
+    def approve_move(self, link: WorkerLink, microbatch_count: int) -> bool:
+        """Return whether this many microbatches leave `link`, and reserve memory for them."""
+        shares, count = self._shares, self._assigned_count + microbatch_count
+        if link not in shares.delayed_links or not shares.has_preferred_link(microbatch_count):
+            return False
+        peers = (peer for peer in shares.active.links.values() if peer not in shares.delayed_links)
+        if sum(peer.max_share_size for peer in peers) < count:
+            return False
+        self._assigned_count = count
+        return True
+
+    def pop_superseded(self, work_items: Sequence[WorkItem]) -> bool:
+        """Return whether their request has ended without a reply only to be repeated on a peer."""
+        is_superseded = work_items[0] in self._superseded
+        self._superseded.difference_update(work_items)
+        return is_superseded
+
+    def _update_delayed_links(self) -> None:
+        shares, cost = self._shares, self._cost
+        links, shares.delayed_links = shares.active.links.values(), set()
+        if not (slowed := list(filter(self._has_slowed_down, links))):
+            return
+        seconds = {
+            link: link.predict_wait_seconds(self._tasks.replica_hash)
+            + link.timing.speed.predict_seconds(cost)
+            for link in links
+        }
+        limit = statistics.median_low(seconds.values() or [0.0])
+        limit += shares.pool.typical_overheads.predict_seconds(cost)
+        limit = MAX_DELAY_RATIO * limit + MIN_GRACE_SECONDS
+        delayed = [
+            link
+            for link in slowed
+            if seconds[link] > limit
+            and link.worker_id not in shares.required_ids
+            and shares.pool.can_replace(link)
+        ]
+        shares.delayed_links = set(delayed)
+        for link in delayed:
+            self._supersede_requests(link, limit)
+
+    def _has_slowed_down(self, link: WorkerLink) -> bool:
+        """Otherwise its queue is that of the planned share."""
+        timing, planned = link.timing, self._planned_speeds[link]
+        if max(planned.uplink / timing.uplink, planned.downlink / timing.downlink) > DEADLINE_RATIO:
+            return True
+        is_waiting = bool(link.pending) and link.waited_seconds > MIN_GRACE_SECONDS
+        return is_waiting and link.waited_seconds > link.compute_allowed_seconds()
+
+    def _supersede_requests(self, link: WorkerLink, max_seconds: float) -> None:
+        for request in link.list_delayed_requests(max_seconds):
+            message = request.message
+            if (
+                isinstance(message, Forward | Backward)
+                and message.attempt == self._tasks.attempt
+                and self.approve_move(link, len(message.microbatches))
+            ):
+                for work in map(self._shares.work_items.__getitem__, message.microbatches):
+                    work.may_have_late_reply |= request in link.pending
+                    self._superseded.add(work)
+                link.supersede_request(request)
