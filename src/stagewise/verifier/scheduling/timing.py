@@ -258,7 +258,8 @@ class LinkTiming:
         """A lie gains nothing: a low rate reduces its work, and a high one its deadlines."""
         rate = min(max(bytes_per_second, MIN_BYTES_PER_SECOND), MAX_BYTES_PER_SECOND)
         self.downlink = self._net_downlink = rate
-        self._peak_download_rate = max(self._peak_download_rate, rate)
+        if self._peak_download_rate:  # A first peak could extend a deadline.
+            self._peak_download_rate = max(self._peak_download_rate, rate)
         self._downlinks.clear()
         self._downlinks.append(rate)
 
