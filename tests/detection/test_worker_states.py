@@ -55,9 +55,9 @@ def test_transitions_follow_the_table(state):
     record = RECORDS[state]
     results = [add_strike(record, NOW), *(apply_event(record, event, NOW) for event in Outcome)]
     expected = {
-        State.EVICTED: [State.EVICTED] * 5,
-        State.UNVERIFIED: [*[State.UNVERIFIED] * 2, State.ACTIVE, *[State.UNVERIFIED] * 2],
-    }.get(state, [State.UNVERIFIED, State.UNVERIFIED, state, state, state])
+        State.EVICTED: [State.EVICTED] * 6,
+        State.UNVERIFIED: [*[State.UNVERIFIED] * 2, State.ACTIVE, *[State.UNVERIFIED] * 3],
+    }.get(state, [State.UNVERIFIED, State.UNVERIFIED, *[state] * 4])
     assert get_state(record, NOW) is state
     assert [get_state(item, NOW) for item in results] == expected
     assert [decode_record(encode_record(item)) for item in results] == results

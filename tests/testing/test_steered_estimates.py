@@ -111,8 +111,15 @@ def test_p9_contributor_that_delays_each_part_takes_at_most_a_fifth_of_the_goodp
             await asyncio.sleep(0.06)
         return await execute_batch(session, batch)
 
-    def measure_steps():
-        return sum(measure_commit_intervals(harness, lambda step_count: step_count == 12))
+    def measure_steps(is_attacked):
+        """Return the time of steps 33 to 44. An attack begins after step 20."""
+        with Harness(*create_settings("micro", 0, overrides, Scenario())) as harness:
+            harness.run_steps(20)
+            workers = harness.cluster.list_workers(1)
+            worker = max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
+            attackers[:] = [worker.attacker] * is_attacked
+            harness.run_steps(32)
+            return sum(measure_commit_intervals(harness, lambda step_count: step_count == 12))
 
     monkeypatch.setattr(Session, "_execute_batch", delay_part)
     overrides = (
@@ -120,11 +127,4 @@ def test_p9_contributor_that_delays_each_part_takes_at_most_a_fifth_of_the_goodp
         *(*SMALL_RUN, "local.emulate_links=true", "local.rate_scale=0.05"),
         *("local.workers_per_stage=10", "training.overlap_ramp_steps=0"),
     )
-    with Harness(*create_settings("micro", 0, overrides, Scenario())) as harness:
-        harness.run_steps(8)
-        clean_seconds = measure_steps()
-        workers = harness.cluster.list_workers(1)
-        worker = max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
-        attackers.append(worker.attacker)
-        measure_steps()
-        assert clean_seconds / measure_steps() >= 0.8
+    assert measure_steps(is_attacked=False) / measure_steps(is_attacked=True) >= 0.8
