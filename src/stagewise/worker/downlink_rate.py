@@ -1,6 +1,7 @@
 """Tells the verifier when the rate of the worker's downlink has changed.
 
-The verifier sees only replies, whose times also depend on the device and the uplink.
+The verifier sees only replies, whose times also depend on the device and the uplink. It measures
+the first rate itself, by a download, which also includes any queue on its own link.
 """
 
 import asyncio
@@ -27,6 +28,7 @@ class DownlinkRateReporter:
         rate = self._connection.receive_bytes_per_second
         if rate is None or math.isclose(rate, MAX_BYTES_PER_SECOND):
             return
+        self._declared_rate = self._declared_rate or rate
         if math.isclose(rate, self._declared_rate, rel_tol=TOLERANCE):
             return
         if (now := asyncio.get_running_loop().time()) >= self._next_report_time:
