@@ -39,6 +39,7 @@ from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.peers import Peers
 
+SENT_ENTRY_TIMEOUT_SECONDS, SENT_ENTRY_POLL_SECONDS = 3.0, 0.005
 Result = TypeVar("Result")
 
 HEARTBEAT_FACTOR = 0.25
@@ -232,6 +233,15 @@ class Replicator:
         return not self.stopped.done() and self._has_majority(
             lambda follower: follower.is_current and follower.request_time >= min_time
         )
+
+    async def wait_for_sent_entry(self) -> bool:
+        length = self._last_entry.index + 1 if self._last_entry else 0
+        deadline = self._loop.time() + SENT_ENTRY_TIMEOUT_SECONDS
+        while self._chain.confirmed_length < length:
+            if self.stopped.done() or self._loop.time() > deadline:
+                return False
+            await asyncio.sleep(SENT_ENTRY_POLL_SECONDS)
+        return True
 
     def list_conflicts(self) -> tuple[str, ...]:
         conflicts = (

@@ -11,6 +11,7 @@ power loss, so the entries beyond its confirmed length count too, if no election
 
 import asyncio
 import logging
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
@@ -51,6 +52,7 @@ from stagewise.transport.system import create_host
 
 READ_ATTEMPT_COUNT = 5
 RETRY_SECONDS = 0.05
+APPEND_TIMEOUT_SECONDS = 3.0
 OUTDATED_ALTERNATIVE = (
     "Or pass --allow-outdated to use this ledger, whose steps a later rollback may have deleted."
 )
@@ -254,10 +256,9 @@ class LedgerView:
         for offset, entry in enumerate(tail):
             if entry.previous_hash != self.state.head_hash:
                 continue
-            if self._is_awaited_by_leader(entry):
-                return True
+            is_confirmed = entry.index < inferred_length or self._is_confirmed_by_leader(entry)
             # An applied `Epoch` can change the quorum that decides the later entries.
-            if entry.index >= inferred_length and not any(map(self._is_final, tail[offset:])):
+            if not (is_confirmed or any(map(self._is_final, tail[offset:]))):
                 return self._is_unreported(entry)
             self.state.apply(entry.decode_record(), entry.hash)
             self._confirmed_tail.append(entry)
@@ -302,15 +303,15 @@ class LedgerView:
             and leader.confirmed_length > entry.index
         )
 
-    def _is_awaited_by_leader(self, entry: Entry) -> bool:
-        """A quorum can hold the last entry while its leader still waits for etcd or its disk."""
-        leader, position = self._leader, (entry.epoch, entry.index + 1)
+    def is_leader_appending(self) -> bool:
+        """Return whether the leader will decide the tail, unless etcd or a disk hangs."""
+        leader = self._leader
         return (
-            leader is not None
+            not self.is_tail_decided
+            and leader is not None
             and leader.is_current
-            and (leader.confirmed_epoch, leader.confirmed_length) == (entry.epoch, entry.index)
-            and leader.candidacy_epoch >= entry.epoch
-            and all(copy.get_position() <= position for copy in self._copies)
+            and (leader.confirmed_epoch, leader.confirmed_length)
+            == (self.state.epoch, self.state.length)
         )
 
     def _is_unreported(self, entry: Entry) -> bool:
@@ -378,17 +379,26 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
     async def close_peers() -> None:
         peers.close()
 
+    def create_view(copies: list[LedgerCopy], errors: dict[str, str]) -> LedgerView:
+        leader = runner.run(request_leader_status(peers, copies))
+        return LedgerView(
+            runner, cluster, copies, errors, leader, reported_position, needs_receipts
+        )
+
+    append_deadline = time.monotonic() + APPEND_TIMEOUT_SECONDS
     with asyncio.Runner() as runner:
         try:
             # In a live run, an undecided entry is on its way to the other verifiers.
             for remaining_count in reversed(range(READ_ATTEMPT_COUNT)):
                 names = Quorum(peers.cluster).names
                 copies, errors = runner.run(collect_copies(run_directory, peers, names))
-                leader = runner.run(request_leader_status(peers, copies))
                 try:
-                    ledger = LedgerView(
-                        runner, cluster, copies, errors, leader, reported_position, needs_receipts
-                    )
+                    ledger = create_view(copies, errors)
+                    while ledger.is_leader_appending() and time.monotonic() < append_deadline:
+                        runner.run(asyncio.sleep(RETRY_SECONDS))
+                        ledger = create_view(
+                            *runner.run(collect_copies(run_directory, peers, names))
+                        )
                 except ConnectionError:  # The verifier with the longest ledger has failed since.
                     if remaining_count == 0:
                         raise
