@@ -288,19 +288,14 @@ class Replicator:
                 raise
 
     async def _replicate_entry(self, entry: Entry) -> None:
-        shared_append = None
         if self._shared_log is not None:
-            shared_append = self._start_task(self._append_to_shared_log(self._shared_log, entry))
-            if self._last_entry is None:
-                # An `Epoch` that etcd lacks would outrank what is confirmed with etcd as a witness.
-                await shared_append
+            # A command can report what the mirrors have, and etcd as a witness must not lack that.
+            await self._start_task(self._append_to_shared_log(self._shared_log, entry))
         if any(quorum.needs_leader_first() for quorum in self._quorums):
             await self._chain.extend([entry])
         self._last_entry = entry
         _notify_waiters(self._work_available)
         await self._chain.extend([entry])
-        if shared_append is not None:
-            await shared_append
         while not self._has_majority(lambda item: item.has_entry(entry.index)):
             await self._reply_received.wait()
         del self._quorums[:-1]

@@ -256,6 +256,8 @@ class LedgerView:
         for offset, entry in enumerate(tail):
             if entry.previous_hash != self.state.head_hash:
                 continue
+            if self._is_awaited_by_leader(entry):
+                return self._is_unreported(entry)
             is_confirmed = entry.index < inferred_length or self._is_confirmed_by_leader(entry)
             # An applied `Epoch` can change the quorum that decides the later entries.
             if not (is_confirmed or any(map(self._is_final, tail[offset:]))):
@@ -303,8 +305,19 @@ class LedgerView:
             and leader.confirmed_length > entry.index
         )
 
+    def _is_awaited_by_leader(self, entry: Entry) -> bool:
+        """A quorum can hold the last entry while its leader still waits for its disk."""
+        leader, position = self._leader, (entry.epoch, entry.index + 1)
+        return (
+            leader is not None
+            and leader.is_current
+            and (leader.confirmed_epoch, leader.confirmed_length) == (entry.epoch, entry.index)
+            and leader.candidacy_epoch >= entry.epoch
+            and all(copy.get_position() <= position for copy in self._copies)
+        )
+
     def is_leader_appending(self) -> bool:
-        """Return whether the leader will decide the tail, unless etcd or a disk hangs."""
+        """Return whether the leader will decide the tail, unless its disk hangs."""
         leader = self._leader
         return (
             not self.is_tail_decided
