@@ -28,4 +28,14 @@ After a crash in mid-append and a verifier's restart, a command on the coordinat
 
 **Open.** A leader that still waits for etcd or its disk makes a command omit the entry. A command that could not reach that leader may have reported it. The entry is not lost.
 
+Two designs closed that case, and each broke something worse. In both, a leader's status and state first wait up to 3 s for the entry that its mirrors may have, and are otherwise not current.
+Their commits begin with "Try reporting a final entry" and "Try sending an entry to the mirrors".
+
+| Design | Result |
+|---|---|
+| Every command reports an entry that no election can discard | `still_awaits` passes, and 15 of 134 other cases fail. While etcd is down, commands report a record that etcd lacks, against the promise of confirmation. No status is current then, so `rollback` cannot list the retained steps, and with one verifier down no command reads the ledger without `--allow-outdated`. |
+| Mirrors get an entry only after etcd has it, and a command is uncertain while the leader awaits one that they have | `still_awaits` passes, and 15 of 366 other cases fail. 14 of them specify or rely on the old rule. The other is a new wrong answer: after the leader's crash, `status` lists no pending rollback, because only etcd or the leader has it and commands do not read etcd. Each append also waits for etcd and the mirrors in sequence (not timed). |
+
+The second design would be complete if commands read etcd's last entry too. That is untried.
+
 **Tests.** `returns_with_old_disks` in `tests/deployment/test_unwitnessed_tail.py`, and `that_the_leader_lacks` in `tests/storage/test_faulty_syncs.py`. `still_awaits` is expected to fail.

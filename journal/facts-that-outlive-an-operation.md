@@ -50,6 +50,8 @@ It now completes the directory, and sets aside ledgers that no epoch has followe
   Now each `status` that shows a new one stores it, from the leader or the verifiers, at the cost of one download of the state (`test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes`).
   Of a later one, only the evicted worker knows. The run therefore starts paused, and
   `test_eviction_without_a_surviving_record_outlives_a_restore` is expected to fail.
+  No `restore` can pass it: its inputs are the same, bit for bit, as in a run that lost its disks just before the eviction, where that worker must stay.
+  A fix needs a further copy of each eviction before it takes effect. etcd is one. Honest workers could be another, in their receipts, but the restored run would then wait for enough of them to return. That is untried.
 - **The files of a step that was pinned and reached after the backup.** The pin applies to the step when it is trained again, if a later ledger or backup survives.
 - **Trust,** on purpose. No source shows that it has every withdrawal, and a trusted worker can commit forgeries.
 - **The use of an invitation after the backup,** on purpose. Its worker needs it to enrol again.

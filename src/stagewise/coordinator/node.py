@@ -260,8 +260,6 @@ class Coordinator:
 
     async def _read_current_state(self, request: GetLedgerState) -> Message:
         """A replaced leader must not answer before its successor."""
-        if not await self._ledger.wait_for_sent_entry():
-            raise RequestError("not_leader", f"{self._name} cannot confirm its last record")
         for _ in range(LEASE_POLL_COUNT):
             if self._ledger.has_lease():
                 return await self._ledger.handle_request(request)
@@ -306,7 +304,6 @@ class Coordinator:
 
     async def _report_status(self, reported_position: LedgerPosition | None) -> RunStatus:
         """Under load, a leader's lease can lapse until the next replies of the mirrors."""
-        has_sent_entry = await self._ledger.wait_for_sent_entry()
         is_complete = None if reported_position else True
         with contextlib.suppress(OSError, StorageError):  # Includes the timeout.
             async with asyncio.timeout(LEASE_TIMEOUT_SECONDS) as timeout:
@@ -323,8 +320,6 @@ class Coordinator:
             raise RequestError("not_leader", str(self._ledger.stall_cause))
         if (status := self.get_status()) is None:
             raise RequestError("not_leader", f"{self._name} does not lead the run")
-        if not has_sent_entry:
-            return replace(status, is_current=False)
         if is_complete and status.is_current:
             return replace(status, ledger_position=get_operator_position(self._ledger.state))
         return replace(status, is_current=False) if is_complete is False else status

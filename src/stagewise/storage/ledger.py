@@ -130,14 +130,6 @@ class Ledger:
         """Return whether this coordinator leads, and cannot have been replaced unknowingly."""
         return self._replicator is not None and self._replicator.has_lease()
 
-    async def wait_for_sent_entry(self) -> bool:
-        """Return whether the entry that the mirrors may have by now was confirmed in time.
-
-        A command that cannot reach the leader reports that entry once no election can discard it.
-        """
-        replicator = self._replicator
-        return replicator is None or await replicator.wait_for_sent_entry()
-
     def list_conflicts(self) -> tuple[str, ...]:
         """Describe each node that contradicts this leader, and each standby whose disk hangs."""
         return self._replicator.list_conflicts() if self._replicator else ()

@@ -39,7 +39,6 @@ from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.peers import Peers
 
-SENT_ENTRY_TIMEOUT_SECONDS, SENT_ENTRY_POLL_SECONDS = 3.0, 0.005
 Result = TypeVar("Result")
 
 HEARTBEAT_FACTOR = 0.25
@@ -234,15 +233,6 @@ class Replicator:
             lambda follower: follower.is_current and follower.request_time >= min_time
         )
 
-    async def wait_for_sent_entry(self) -> bool:
-        length = self._last_entry.index + 1 if self._last_entry else 0
-        deadline = self._loop.time() + SENT_ENTRY_TIMEOUT_SECONDS
-        while self._chain.confirmed_length < length:
-            if self.stopped.done() or self._loop.time() > deadline:
-                return False
-            await asyncio.sleep(SENT_ENTRY_POLL_SECONDS)
-        return True
-
     def list_conflicts(self) -> tuple[str, ...]:
         conflicts = (
             f"ledger conflict with {item.name}: {item.error}"
@@ -288,14 +278,19 @@ class Replicator:
                 raise
 
     async def _replicate_entry(self, entry: Entry) -> None:
+        shared_append = None
         if self._shared_log is not None:
-            # A command can report what the mirrors have, and etcd as a witness must not lack that.
-            await self._start_task(self._append_to_shared_log(self._shared_log, entry))
+            shared_append = self._start_task(self._append_to_shared_log(self._shared_log, entry))
+            if self._last_entry is None:
+                # An `Epoch` that etcd lacks would outrank what is confirmed with etcd as a witness.
+                await shared_append
         if any(quorum.needs_leader_first() for quorum in self._quorums):
             await self._chain.extend([entry])
         self._last_entry = entry
         _notify_waiters(self._work_available)
         await self._chain.extend([entry])
+        if shared_append is not None:
+            await shared_append
         while not self._has_majority(lambda item: item.has_entry(entry.index)):
             await self._reply_received.wait()
         del self._quorums[:-1]

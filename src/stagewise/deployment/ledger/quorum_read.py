@@ -11,7 +11,6 @@ power loss, so the entries beyond its confirmed length count too, if no election
 
 import asyncio
 import logging
-import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
@@ -52,7 +51,6 @@ from stagewise.transport.system import create_host
 
 READ_ATTEMPT_COUNT = 5
 RETRY_SECONDS = 0.05
-APPEND_TIMEOUT_SECONDS = 3.0
 OUTDATED_ALTERNATIVE = (
     "Or pass --allow-outdated to use this ledger, whose steps a later rollback may have deleted."
 )
@@ -257,10 +255,9 @@ class LedgerView:
             if entry.previous_hash != self.state.head_hash:
                 continue
             if self._is_awaited_by_leader(entry):
-                return self._is_unreported(entry)
-            is_confirmed = entry.index < inferred_length or self._is_confirmed_by_leader(entry)
+                return True
             # An applied `Epoch` can change the quorum that decides the later entries.
-            if not (is_confirmed or any(map(self._is_final, tail[offset:]))):
+            if entry.index >= inferred_length and not any(map(self._is_final, tail[offset:])):
                 return self._is_unreported(entry)
             self.state.apply(entry.decode_record(), entry.hash)
             self._confirmed_tail.append(entry)
@@ -306,7 +303,7 @@ class LedgerView:
         )
 
     def _is_awaited_by_leader(self, entry: Entry) -> bool:
-        """A quorum can hold the last entry while its leader still waits for its disk."""
+        """A quorum can hold the last entry while its leader still waits for etcd or its disk."""
         leader, position = self._leader, (entry.epoch, entry.index + 1)
         return (
             leader is not None
@@ -314,17 +311,6 @@ class LedgerView:
             and (leader.confirmed_epoch, leader.confirmed_length) == (entry.epoch, entry.index)
             and leader.candidacy_epoch >= entry.epoch
             and all(copy.get_position() <= position for copy in self._copies)
-        )
-
-    def is_leader_appending(self) -> bool:
-        """Return whether the leader will decide the tail, unless its disk hangs."""
-        leader = self._leader
-        return (
-            not self.is_tail_decided
-            and leader is not None
-            and leader.is_current
-            and (leader.confirmed_epoch, leader.confirmed_length)
-            == (self.state.epoch, self.state.length)
         )
 
     def _is_unreported(self, entry: Entry) -> bool:
@@ -392,26 +378,17 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
     async def close_peers() -> None:
         peers.close()
 
-    def create_view(copies: list[LedgerCopy], errors: dict[str, str]) -> LedgerView:
-        leader = runner.run(request_leader_status(peers, copies))
-        return LedgerView(
-            runner, cluster, copies, errors, leader, reported_position, needs_receipts
-        )
-
-    append_deadline = time.monotonic() + APPEND_TIMEOUT_SECONDS
     with asyncio.Runner() as runner:
         try:
             # In a live run, an undecided entry is on its way to the other verifiers.
             for remaining_count in reversed(range(READ_ATTEMPT_COUNT)):
                 names = Quorum(peers.cluster).names
                 copies, errors = runner.run(collect_copies(run_directory, peers, names))
+                leader = runner.run(request_leader_status(peers, copies))
                 try:
-                    ledger = create_view(copies, errors)
-                    while ledger.is_leader_appending() and time.monotonic() < append_deadline:
-                        runner.run(asyncio.sleep(RETRY_SECONDS))
-                        ledger = create_view(
-                            *runner.run(collect_copies(run_directory, peers, names))
-                        )
+                    ledger = LedgerView(
+                        runner, cluster, copies, errors, leader, reported_position, needs_receipts
+                    )
                 except ConnectionError:  # The verifier with the longest ledger has failed since.
                     if remaining_count == 0:
                         raise
