@@ -4,14 +4,16 @@ import asyncio
 import math
 import statistics
 from collections import deque
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 from stagewise.coordinator.forwarding import LinkForwarder
 from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers
+from stagewise.coordinator.slowness import Slowness, SlownessMonitor
 from stagewise.coordinator.worker_access import WorkerAccessMonitor
 from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import Placement
 from stagewise.protocol.trusted import Capacity, Poll, VerifierReport
 from stagewise.transport.peers import Peers
 
@@ -27,7 +29,7 @@ LATENCY_RATIO = 4
 # overloaded. Their stages would overload the others too. See journal/overloaded-verifiers.md.
 OVERLOAD_TIMEOUT_COUNT = 15
 MAX_SILENCE_RATIO = 8
-# A verifier gets its stages back after it has been healthy for this many timeouts.
+# A verifier may get its stages back after it has been healthy for this many timeouts.
 STABLE_TIMEOUT_COUNT = 3
 WORKER_ACCESS_TIMEOUT_COUNT = 5
 LAG_TIMEOUT_COUNT = 10
@@ -36,6 +38,8 @@ DEPARTURE_SECONDS = 90.0
 # Only a returned stage shows whether these faults are repaired, so the delay doubles each time.
 MIN_BACKOFF_SECONDS = 60.0
 MAX_BACKOFF_SECONDS = 3600.0
+SLOW_BACKOFF_STEP_COUNT = 100
+"""Some slowness shows only under load, and finding it again costs about 8 step times."""
 
 
 @dataclass
@@ -59,6 +63,8 @@ class _VerifierHealth:
     """Why the verifier could not serve, until `backoff_seconds` pass without a recurrence."""
     seconds_since_failure: float = math.inf
     backoff_seconds: float = 0.0
+    slowness: Slowness | None = None
+    """Why it has lost its stages, for as long as it has a `failure`."""
     latencies: deque[float] = field(default_factory=lambda: deque(maxlen=LATENCY_SAMPLE_COUNT))
 
 
@@ -84,6 +90,14 @@ class HealthMonitor:
         """The failed links of which the run needs both ends."""
         self.can_exclude: Callable[[Collection[str]], bool] = lambda names: True
         """Whether all stages can leave these verifiers."""
+        self.placements: Sequence[Placement] = ()
+        self.plan_placements: Callable[[], Sequence[Placement]] = lambda: self.placements
+        """Returns the placements that follow from `get_view`."""
+        self.step_seconds: float | None = None
+        """The usual step time."""
+        self._slowness = SlownessMonitor()
+        self._slow_holders: dict[str, Slowness] = {}
+        """The slow verifiers that count as failed, until their stages have moved."""
         self._worker_access = WorkerAccessMonitor(WORKER_ACCESS_TIMEOUT_COUNT * failover_seconds)
         self._changed = asyncio.Event()
         self.last_capacities: dict[str, Capacity] = {}
@@ -125,11 +139,18 @@ class HealthMonitor:
         fault = self._find_machine_fault(name)
         if fault is None and name in self._unreachable_peers:
             return f"the link between {name} and {self._unreachable_peers[name]} has failed"
+        if fault is None and name in self._slow_holders:
+            return self._slow_holders[name].describe()
         return fault
 
     def find_warning(self, name: str) -> str | None:
-        """Like `find_fault`, but also while a recent failure keeps stages from returning."""
-        return self.find_fault(name) or self._verifiers[name].failure
+        """Like `find_fault`, but also for a recent failure, and for slowness without a remedy."""
+        if (fault := self.find_fault(name)) is not None:
+            return fault
+        failure, slowness = self._verifiers[name].failure, self._slowness.get_slowness(name)
+        if slowness and self._is_holder(name):
+            return f"{slowness.describe()}, and no faster verifier can take over"
+        return failure or (slowness and slowness.describe())
 
     def find_access_fault(self, name: str) -> str | None:
         if indices := self._worker_access.list_unreachable_stages(name):
@@ -163,6 +184,12 @@ class HealthMonitor:
         stable_seconds = STABLE_TIMEOUT_COUNT * self._failover_seconds
         failed = [name for name in reports if self._verifiers[name].failure]
         failed.sort(key=lambda name: -self._verifiers[name].seconds_since_failure)
+        slow_names = filter(self._slowness.get_slowness, reports)
+        failed += [name for name in slow_names if not (name in failed or self._is_holder(name))]
+        owners = {placement.owner for placement in self.placements}
+        for slowness in self._slow_holders.values():
+            standbys = [name for name in reports if name not in failed and name not in owners]
+            failed += [name for name in standbys if not self._slowness.is_faster(name, slowness)]
         return ClusterView(
             machines,
             capacities={
@@ -246,6 +273,29 @@ class HealthMonitor:
         ]
         self._unreachable_peers = excluded
 
+    def _is_holder(self, name: str) -> bool:
+        return any(name in placement.holders for placement in self.placements)
+
+    def _exclude_slow_holders(self) -> None:
+        """An exclusion refuses the open attempts. That ends the load, and so must not end it."""
+        performances = {
+            name: health.report.performance
+            for name, health in self._verifiers.items()
+            if health.report and health.report.performance and not self._find_machine_fault(name)
+        }
+        # Before the first steps, the verifiers load and store their stages at different times.
+        self._slowness.update(performances, self.placements if self.step_seconds else ())
+        slow_names = [name for name, health in self._verifiers.items() if health.slowness]
+        previous, self._slow_holders = self._slow_holders, {}
+        for name in filter(self._is_holder, self._verifiers):
+            if slowness := previous.get(name) or self._slowness.get_slowness(name):
+                self._slow_holders[name] = slowness
+                planned = self.plan_placements()
+                if not self._slowness.is_improvement(
+                    slowness, self.placements, planned, slow_names
+                ):
+                    del self._slow_holders[name]
+
     def _is_link_silent(self, link: tuple[str, str]) -> bool:
         return any(
             report.peer_silent_seconds.get(peer, 0.0) > self._failover_seconds
@@ -280,15 +330,25 @@ class HealthMonitor:
         self._worker_access.advance_time(reports, POLL_SECONDS)
         for name, health in self._verifiers.items():
             has_failed = health.report is not None and health.report.failure is not None
-            if failure := self.find_fault(name) if has_failed else self.find_access_fault(name):
+            failure = self.find_fault(name) if has_failed else self.find_access_fault(name)
+            if slowness := self._slow_holders.get(name):
+                failure = f"{name} has lost its stages, because its {slowness.resource} was slow"
+                health.slowness = slowness
+            elif health.slowness and not self._slowness.is_faster(name, health.slowness):
+                failure = failure or health.failure
+            if failure:
                 if health.seconds_since_failure > 2 * MAX_BACKOFF_SECONDS:
                     health.backoff_seconds = MIN_BACKOFF_SECONDS
                 elif health.failure is None:
                     health.backoff_seconds = min(2 * health.backoff_seconds, MAX_BACKOFF_SECONDS)
+                if slowness:
+                    seconds = SLOW_BACKOFF_STEP_COUNT * (self.step_seconds or 0.0)
+                    seconds = min(seconds, MAX_BACKOFF_SECONDS)
+                    health.backoff_seconds = max(health.backoff_seconds, seconds)
                 health.failure, health.seconds_since_failure = failure, 0.0
             health.seconds_since_failure += POLL_SECONDS
             if health.seconds_since_failure > health.backoff_seconds:
-                health.failure = None
+                health.failure = health.slowness = None
 
     def _advance_timers(self) -> None:
         peaks = [max(health.latencies, default=0.0) for health in self._verifiers.values()]
@@ -309,6 +369,7 @@ class HealthMonitor:
         self._adopt_reported_silence()
         self._apply_timeouts()
         self._exclude_for_failed_links()
+        self._exclude_slow_holders()
         self._advance_backoffs()
         for name, health in self._verifiers.items():
             if self.find_fault(name) is None:
@@ -322,11 +383,10 @@ class HealthMonitor:
         health, loop = self._verifiers[name], asyncio.get_running_loop()
         while True:
             start_time = loop.time()
+            poll = Poll(self.activity, self.step_seconds or 0, self._slowness.delays_workers(name))
             try:
                 async with asyncio.timeout(2 * self._timeout_seconds):
-                    report = await self._peers.call(
-                        name, Poll(self.activity), VerifierReport, channel="health"
-                    )
+                    report = await self._peers.call(name, poll, VerifierReport, channel="health")
             except TimeoutError:
                 health.report = None
                 self._peers.disconnect(name)

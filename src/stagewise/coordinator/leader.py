@@ -33,6 +33,7 @@ from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.coordinator.snapshots import create_release, find_due_adoption
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
 from stagewise.coordinator.strikes import StrikeRecorder
+from stagewise.coordinator.throughput import estimate_step_seconds
 from stagewise.coordinator.window import AttemptWindow
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import (
@@ -95,6 +96,7 @@ class Leader:
             peers, list(self._machines), config.cluster.failover_seconds, self._machines
         )
         self._health.can_exclude = self._can_exclude
+        self._health.plan_placements = lambda: self._plan_placements().placements
         self.drained_names: Counter[str] = Counter()
         """The verifiers whose stages move away, each with the number of requests for that."""
         self._refusal: Stall | None = None
@@ -476,6 +478,8 @@ class Leader:
         while True:
             await asyncio.sleep(POLL_SECONDS)
             self._health.ledger_length = self._ledger.state.length
+            self._health.placements = self._ledger.state.placements
+            self._health.step_seconds = estimate_step_seconds(self._ledger.state.recent_steps)
             self._health.activity = self._describe_activity()
             self._registry.update_census(self._config)
             if self._has_disconnected_holder():  # It may restart, and keep its stages.

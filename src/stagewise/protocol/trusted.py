@@ -17,6 +17,7 @@ import msgspec
 
 from stagewise.protocol.base import Message
 from stagewise.protocol.payloads import Payload
+from stagewise.protocol.performance import Performance
 from stagewise.protocol.records import (
     AttemptId,
     BlobId,
@@ -177,6 +178,10 @@ class Poll(Message, frozen=True):
 
     activity: str
     """Why the run does not advance, for the volunteers. Empty while it trains."""
+    step_seconds: float = 0.0
+    """The usual step time, or 0 if it is unknown."""
+    is_slow: bool = False
+    """The verifier's processor or link is slow, so its workers seem late."""
 
 
 class OpenForwarding(Message, frozen=True):
@@ -300,3 +305,5 @@ class VerifierReport(Message, frozen=True):
     lost_owners: list[LostOwner] = msgspec.field(default_factory=list)
     admitted_worker_ids: list[int] = msgspec.field(default_factory=list)
     """The connected workers, including those that have not sent `Ready`."""
+    performance: Performance | None = None
+    """None until the first period has ended."""

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterable, Callable, Iterable, Mapping
 from typing import Protocol, TypeVar, TypeVarTuple
 
 from stagewise.protocol.parts import Buffer
+from stagewise.protocol.performance import ProcessUsage
 from stagewise.transport.connection import Connection
 
 Result = TypeVar("Result")
@@ -94,6 +95,9 @@ class Host(Protocol):
 
     def measure_machine_memory(self) -> tuple[int, int]:
         """Return the bytes that this process holds, and those that its machine has available."""
+
+    def measure_usage(self) -> ProcessUsage:
+        """Call it on the event loop, which it blocks for about 0.1 ms."""
 
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments

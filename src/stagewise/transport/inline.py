@@ -6,6 +6,7 @@ threads then contend for the interpreter lock.
 
 from collections.abc import Callable
 
+from stagewise.protocol.performance import ProcessUsage
 from stagewise.transport.host import Arguments, Host, Result
 
 # About 5 ms on one core.
@@ -25,6 +26,9 @@ class _InlineHost:
 
     def measure_machine_memory(self) -> tuple[int, int]:
         return self._host.measure_machine_memory()
+
+    def measure_usage(self) -> ProcessUsage:
+        return self._host.measure_usage()
 
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments

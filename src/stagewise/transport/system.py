@@ -7,17 +7,20 @@ import platform
 import random
 import sys
 import time
+import timeit
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from stagewise.protocol.performance import ProcessUsage
 from stagewise.transport.disk import SystemDisk
 from stagewise.transport.host import Arguments, Result
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import Link, LinkProfile
 from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
 from stagewise.transport.tls import TlsNetwork
+from stagewise.transport.traffic import PROCESS_TRAFFIC
 
 # Long calls, such as the encoding of a snapshot, must leave threads for the others.
 _MIN_THREAD_COUNT = 4
@@ -52,6 +55,14 @@ class SystemHost:
 
     def measure_machine_memory(self) -> tuple[int, int]:
         return measure_machine_memory()
+
+    def measure_usage(self) -> ProcessUsage:
+        return ProcessUsage(
+            time.thread_time(),
+            time.process_time() / count_cores(),
+            *PROCESS_TRAFFIC.get_byte_counts(),
+            benchmark_seconds=min(timeit.repeat(lambda: sum(range(1000)), repeat=5, number=1)),
+        )
 
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments

@@ -22,6 +22,10 @@ class TrafficCounter:
     def add_received_bytes(self, byte_count: int) -> None:
         self._counts[1] += byte_count
 
+    def get_byte_counts(self) -> tuple[int, int]:
+        """Return the sent and the received bytes."""
+        return self._counts[0], self._counts[1]
+
     def get_total_bytes(self) -> int:
         return sum(self._counts)
 

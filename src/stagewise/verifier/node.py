@@ -72,6 +72,7 @@ from stagewise.verifier.durability import STORAGE_ERRORS
 from stagewise.verifier.export import WeightExporter
 from stagewise.verifier.failures import FailureTracker
 from stagewise.verifier.hosting import REPAIR_SECONDS, HostedStage
+from stagewise.verifier.performance import MeteredHost, PerformanceMeter
 from stagewise.verifier.reachability import LinkProber
 from stagewise.verifier.relays.stage_relays import StageRelays
 from stagewise.verifier.resources import NO_LIMITS, ResourceLimits, measure_capacity, probe_disk
@@ -132,7 +133,8 @@ class Verifier:
         self._credentials = credentials
         self._peers = Peers(host, config.cluster)
         self._mirror = LedgerMirror(host, config, local_log, location)
-        self._blobs = BlobStore(host, self._peers, name, config)
+        metered_host = MeteredHost(host)
+        self._blobs = BlobStore(metered_host, self._peers, name, config)
         self._successors = SuccessorGuard(
             name, self._peers, self._blobs, lambda: self._mirror.state
         )
@@ -144,6 +146,10 @@ class Verifier:
         )
         # A connection that outlived a partition stays silent until TCP's backoff has passed.
         self._prober = LinkProber(host, config.cluster, name, on_recovery=self._peers.disconnect)
+        self._meter = PerformanceMeter(
+            metered_host, config.cluster.failover_seconds, self._prober.get_probe_delays
+        )
+        self._meter.on_stall = self._excuse_workers
         self._group = asyncio.TaskGroup()
         self._limits = limits
         self._capacity: Capacity | None = None
@@ -170,6 +176,7 @@ class Verifier:
                     run_with_restarts(self._successors.run, self._lacks_disk_space)
                 )
                 self._group.create_task(self._prober.run())
+                self._group.create_task(run_with_restarts(self._meter.run))
                 self._group.create_task(run_with_restarts(self._admissions.send_receipts))
                 self._group.create_task(
                     run_with_restarts(announce_ledger, self._mirror, self._peers, self._name)
@@ -364,7 +371,14 @@ class Verifier:
             if is_returning or name not in previous_holders:
                 self._peers.disconnect(name)
 
+    def _excuse_workers(self) -> None:
+        for stage in filter(None, (hosted.stage for hosted in self._stages.values())):
+            stage.workers.relays.excuse_workers()
+
     def _create_report(self, poll: Poll) -> VerifierReport:
+        self._meter.step_seconds = poll.step_seconds
+        if poll.is_slow:
+            self._excuse_workers()
         return VerifierReport(
             ledger_length=self._mirror.state.length,
             disk_error=self._disk_error,
@@ -384,6 +398,7 @@ class Verifier:
             failure=self._failures.get_fault(asyncio.get_running_loop().time()),
             lost_owners=self._admissions.list_lost_owners(),
             admitted_worker_ids=self._admissions.list_admitted_workers(),
+            performance=self._meter.performance,
         )
 
     async def _watch_strikes(self, request: WatchStrikes) -> PendingStrikes:
@@ -498,7 +513,9 @@ class Verifier:
                     self._host, self._limits, self._mirror.state, self._name
                 )
                 self._capacity = capacity
+                probe_time = loop.time()
                 await probe_disk(self._host, config, capacity)
+                self._meter.record_disk_probe(loop.time() - probe_time)
             self._disk_error = None
         except TimeoutError:
             self._disk_error = f"a write has not finished in {timeout_seconds:.0f} s"

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from collections.abc import Callable, Sequence
 
 from stagewise.config import ClusterConfig
@@ -17,6 +18,8 @@ PROBE_TIMEOUT_FACTOR = 2
 """The interval and the timeout of a probe, in units of `failover_seconds`."""
 PROBE_PADDING = bytes(10_000)
 """Exceeds a jumbo frame, because a link can drop only the packets of full size."""
+DELAY_RATIO, MIN_DELAY_SECONDS = 1.5, 0.002
+"""A probe has waited in a queue if it exceeds this multiple of the fastest one by this time."""
 
 
 def find_linked_verifiers(placements: Sequence[Placement], name: str) -> list[str]:
@@ -43,6 +46,9 @@ class LinkProber:
         self._failover_seconds = cluster.failover_seconds
         self._unanswered_since: dict[str, float] = {}
         """By verifier, the send time of the first probe after the last reply."""
+        self._last_seconds: dict[str, float] = {}
+        self._min_seconds: dict[str, float] = {}
+        """Both by verifier, of the answered probes."""
         self._timed_out_names: set[str] = set()
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._linked_verifiers: list[str] = []
@@ -62,6 +68,16 @@ class LinkProber:
     def get_silent_seconds(self) -> dict[str, float]:
         now = asyncio.get_running_loop().time()
         return {name: now - start_time for name, start_time in self._unanswered_since.items()}
+
+    def get_probe_delays(self) -> dict[str, bool]:
+        """Return by linked verifier whether the last or the pending probe has waited in a queue."""
+        silent_seconds = self.get_silent_seconds()
+        return {
+            name: max(self._last_seconds[name], silent_seconds.get(name, 0.0))
+            > DELAY_RATIO * self._min_seconds[name] + MIN_DELAY_SECONDS
+            for name in self._linked_verifiers
+            if name in self._last_seconds
+        }
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -94,7 +110,9 @@ class LinkProber:
         except ConnectionError:
             pass
         else:
-            del self._unanswered_since[name]
+            seconds = asyncio.get_running_loop().time() - self._unanswered_since.pop(name)
+            self._last_seconds[name] = seconds
+            self._min_seconds[name] = min(seconds, self._min_seconds.get(name, math.inf))
             if name in self._timed_out_names:
                 self._timed_out_names.remove(name)
                 self._on_recovery(name)

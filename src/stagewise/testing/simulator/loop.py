@@ -33,6 +33,7 @@ class Process:
         self.clock_rate = clock_rate
         self.is_alive = True
         self.is_paused = False
+        self.cpu_seconds = 0.0
         self.tasks: dict[asyncio.Task[Any], None] = {}
         self.deferred_handles: list[asyncio.Handle] = []
         self.context = contextvars.Context()

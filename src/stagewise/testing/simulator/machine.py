@@ -6,6 +6,7 @@ import random
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from stagewise.protocol.performance import ProcessUsage
 from stagewise.testing.simulator.disk import UNLIMITED_BYTES, FakeDisk, FakeFiles, FakeLocalLog
 from stagewise.testing.simulator.loop import Process
 from stagewise.testing.simulator.network import FakeNetwork, NetworkInterface
@@ -35,12 +36,20 @@ class FakeHost:
     def measure_machine_memory(self) -> tuple[int, int]:
         return 0, UNLIMITED_BYTES
 
+    def measure_usage(self) -> ProcessUsage:
+        """Callbacks take no time, so only blocking calls use the processor."""
+        byte_counts = self._machine.network.count_delivered_bytes(self.process)
+        cpu_seconds, benchmark_seconds = self.process.cpu_seconds, self._machine.compute_seconds
+        return ProcessUsage(0.0, cpu_seconds, *byte_counts, benchmark_seconds)
+
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments
     ) -> Result:
         world = self._machine.world
         future: asyncio.Future[Result] = world.loop.create_future()
-        end_time = world.loop.now + world.draw_delay(self._machine.compute_seconds)
+        seconds = world.draw_delay(self._machine.compute_seconds)
+        self.process.cpu_seconds += seconds
+        end_time = world.loop.now + seconds
         operation = functools.partial(function, *args)
         world.loop.schedule(self.process, end_time, world.complete_operation, future, operation)
         return await future

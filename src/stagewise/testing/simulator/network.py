@@ -41,6 +41,7 @@ class Socket:
             Connection, self, peer_name, self._world.loop.time
         )
         network.sockets[self] = None
+        network.counted_sockets.setdefault(process, []).append(self)
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if not self.is_open or not self.process.is_alive:
@@ -141,6 +142,9 @@ class FakeNetwork:
         self.observers: dict[Process, Observer] = {}
         """Each receives the messages to and from its process, when they are sent."""
         self.sockets: dict[Socket, None] = {}
+        self.counted_sockets: dict[Process, list[Socket]] = {}
+        """Also the closed ones, until `count_delivered_bytes` has added them to its totals."""
+        self._closed_byte_counts: dict[Process, tuple[int, int]] = {}
         self.listeners: dict[str, _Listener] = {}
         self.latency_seconds: dict[str, float] = {}
         """By machine, the median delay of its access link."""
@@ -152,6 +156,20 @@ class FakeNetwork:
 
     def create_socket(self, process: Process, peer_name: str | None) -> Socket:
         return Socket(self, process, peer_name)
+
+    def count_delivered_bytes(self, process: Process) -> tuple[int, int]:
+        """Return the bytes that have arrived from `process`, and those that have arrived at it."""
+
+        def add_byte_counts(sockets: list[Socket]) -> tuple[int, int]:
+            sent_bytes, received_bytes = self._closed_byte_counts.get(process, (0, 0))
+            sent_bytes += sum(socket.peer.connection.received_byte_count for socket in sockets)
+            received_bytes += sum(socket.connection.received_byte_count for socket in sockets)
+            return sent_bytes, received_bytes
+
+        sockets = self.counted_sockets.get(process, [])
+        self._closed_byte_counts[process] = add_byte_counts([s for s in sockets if not s.is_open])
+        self.counted_sockets[process] = [socket for socket in sockets if socket.is_open]
+        return add_byte_counts(self.counted_sockets[process])
 
     def is_reachable(self, source: str, destination: str) -> bool:
         is_blocked = self.blocked_routes.get((source, destination))

@@ -113,7 +113,7 @@ class StageRelays:
     def end_attempt(self, attempt: AttemptId) -> None:
         payloads = self._attempts.pop(attempt)
         if payloads.error is not None:
-            self._excuse_workers()
+            self.excuse_workers()
         payloads.store.close()
         self._share_sizes = payloads.share_sizes or self._share_sizes
         for relay in payloads.relays.values():
@@ -168,7 +168,7 @@ class StageRelays:
         for payloads in users:
             payloads.record_loss(cause)
         if users:
-            self._excuse_workers()
+            self.excuse_workers()
             number, last = self._pool.detector.attempt_number, self._backoffs.get(relay.name)
             count = MIN_BACKOFF_ATTEMPTS
             if last is not None and number < last.stop + MAX_BACKOFF_ATTEMPTS:
@@ -178,9 +178,11 @@ class StageRelays:
     def _record_delay(self, relay: RelayHandle) -> None:
         attempts = self._attempts.values()
         if self._delayed_blames or any(relay in item.relays.values() for item in attempts):
-            self._excuse_workers()
+            self.excuse_workers()
 
-    def _excuse_workers(self) -> None:
+    def excuse_workers(self) -> None:
+        """Record no failure for at least `EXCUSE_SECONDS`, because a trusted node is slow."""
+
         def clear_delays() -> None:
             for link in self._pool.links.values():
                 link.timing.delay_seconds = 0.0

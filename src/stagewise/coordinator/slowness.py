@@ -1,0 +1,190 @@
+"""Finds the verifiers that limit the run because their own machine is slow. Pure.
+
+Speeds do not depend on load, so neither a larger stage nor hostile workers make a verifier slow.
+journal/slow-verifiers.md has the rejected designs.
+"""
+
+import math
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
+from typing import Literal, NamedTuple
+
+from stagewise.protocol.performance import Performance
+from stagewise.protocol.records import Placement
+
+Resource = Literal["processor", "disk", "link"]
+
+MIN_UTILIZATIONS: dict[Resource, float] = {
+    "processor": 0.6,
+    "disk": 0.3,  # Each commit waits for it.
+    "link": 0.6,
+}
+"""From these on, a resource delays the steps. A slow processor explains the others, so it leads."""
+MIN_SLOWDOWN = 3
+"""Against the median owner. Equal machines differ by up to 2 through SMT and clock scaling."""
+MIN_GAIN = 2
+"""Of the verifier that takes over, in speed and in utilization."""
+MIN_PERIOD_COUNT = 2
+"""A period is about one step, and a move costs about three, so shorter slowness is tolerated."""
+
+
+class Slowness(NamedTuple):
+    """Why a verifier is slow."""
+
+    name: str
+    resource: Resource
+    relative_speed: float
+    max_probe_seconds: float
+    """A verifier whose probe of `resource` takes longer would be no faster."""
+
+    def describe(self) -> str:
+        return (
+            f"{self.name} is slow: its {self.resource} has {self.relative_speed:.0%} "
+            "of the speed of the other verifiers'"
+        )
+
+
+class _Sample(NamedTuple):
+    """Like `ResourceSample`."""
+
+    speeds: tuple[float, ...]
+    """A link has two. Either direction can cause its queue, so both must be low."""
+    utilization: float
+    probe_seconds: float
+
+
+class SlownessMonitor:
+    """Compares each verifier with the median of the other owners."""
+
+    def __init__(self) -> None:
+        self._performances: dict[str, Performance] = {}
+        self._known: dict[str, Performance] = {}
+        """Also of the verifiers that are unhealthy now."""
+        self._samples: dict[str, dict[Resource, _Sample]] = {}
+        self._max_rates: dict[str, tuple[float, ...]] = {}
+        """The highest sent and received rates that each verifier has shown."""
+        self._findings: dict[str, list[Slowness]] = defaultdict(list)
+        """Of the last consecutive periods in which the verifier was slow."""
+
+    def update(
+        self, performances: Mapping[str, Performance], placements: Sequence[Placement]
+    ) -> None:
+        """`performances` has the last period of each healthy verifier.
+
+        A very slow verifier also misses polls, so its findings outlast a gap.
+        """
+        names = [name for name, item in performances.items() if item != self._known.get(name)]
+        self._performances = dict(performances)
+        self._known |= performances
+        for name in names:
+            self._samples[name] = self._create_samples(name)
+        for name in names:
+            slowness = self._compare_verifier(name, placements)
+            findings = [*self._findings[name], slowness] if slowness else []
+            self._findings[name] = findings[-MIN_PERIOD_COUNT:]
+
+    def get_slowness(self, name: str) -> Slowness | None:
+        """One period suffices for a verifier that has since become too slow to answer."""
+        findings = self._findings.get(name, [])
+        min_count = MIN_PERIOD_COUNT if name in self._performances else 1
+        return findings[-1] if len(findings) >= min_count else None
+
+    def delays_workers(self, name: str) -> bool:
+        """Return whether its processor or link was slow in the last period."""
+        findings = self._findings.get(name, [])
+        return bool(findings) and findings[-1].resource != "disk"
+
+    def is_faster(self, name: str, slowness: Slowness) -> bool:
+        """Return whether `name` has been measured, and shows no sign of the same slowness."""
+        samples = self._samples.get(name)
+        return bool(
+            samples and samples[slowness.resource].probe_seconds <= slowness.max_probe_seconds
+        )
+
+    def is_improvement(
+        self,
+        slowness: Slowness,
+        current: Sequence[Placement],
+        planned: Sequence[Placement],
+        slow_names: Collection[str],
+    ) -> bool:
+        """Return whether `planned` gives all stages of the slow verifier to faster ones.
+
+        `slow_names` were slow when they last held a stage.
+        """
+        old_loads, new_loads = (Counter(item.owner for item in x) for x in (current, planned))
+        successors: set[str] = set()
+        for old, new in zip(current, planned, strict=True):
+            if slowness.name in new.holders:
+                return False
+            successors |= {*new.holders} - {*old.holders}
+            if old.owner == slowness.name:
+                successors.add(new.owner)
+                # An owner divides its speed among its stages.
+                speed = slowness.relative_speed / old_loads[old.owner]
+                if MIN_GAIN * speed > 1 / new_loads[new.owner]:
+                    return False
+        if any(name in slow_names or self.get_slowness(name) for name in successors):
+            return False
+        # The load of an owner delays its probes, and has shown more than they would.
+        return all(self.is_faster(name, slowness) for name in successors.difference(old_loads))
+
+    def _create_samples(self, name: str) -> dict[Resource, _Sample]:
+        performance = self._performances[name]
+        congestion = self._compute_congestion(name)
+        if len(performance.delayed_probe_fractions) == 1:  # The queue may be the peer's.
+            [peer] = performance.delayed_probe_fractions
+            congestion = max(0.0, congestion - self._compute_congestion(peer))
+        rates = performance.peak_sent_rate, performance.peak_received_rate
+        max_rates = self._max_rates[name] = tuple(map(max, rates, self._max_rates.get(name, rates)))
+        # Without a queue, a rate is only a lower bound on the link's capacity.
+        speeds = rates if congestion >= MIN_UTILIZATIONS["link"] else max_rates
+        processor, disk = performance.processor, performance.disk
+        return {
+            "processor": _Sample(
+                (processor.speed,), processor.utilization, processor.probe_seconds
+            ),
+            "disk": _Sample((disk.speed,), disk.utilization, disk.probe_seconds),
+            "link": _Sample(speeds, congestion, 0.0),
+        }
+
+    def _compute_congestion(self, name: str) -> float:
+        """Return the time fraction in which all probes from `name`, or all to it, waited.
+
+        A busy processor at either end delays a probe too, and so does not count.
+        """
+        outgoing, incoming = [], []
+        for sender, performance in self._performances.items():
+            for peer, fraction in performance.delayed_probe_fractions.items():
+                if name in (sender, peer) and peer in self._performances:
+                    ends = (performance, self._performances[peer])
+                    fraction -= max(end.processor.utilization for end in ends)
+                    (outgoing if name == sender else incoming).append(fraction)
+        return max(0.0, min(outgoing, default=0.0), min(incoming, default=0.0))
+
+    def _compare_verifier(self, name: str, placements: Sequence[Placement]) -> Slowness | None:
+        holders = {holder for placement in placements for holder in placement.holders}
+        owners = {placement.owner for placement in placements}
+        others = ((owners - {name}) or (holders - {name})) & self._performances.keys()
+        if not others:
+            return None
+        for resource, min_utilization in MIN_UTILIZATIONS.items():
+            own = self._samples[name][resource]
+            samples = [self._samples[other][resource] for other in others]
+            # If the others are about as busy, they would limit the steps after the move.
+            utilization = statistics.median_high(sample.utilization for sample in samples)
+            if own.utilization < max(min_utilization, MIN_GAIN * utilization):
+                continue
+            speeds = map(
+                statistics.median_low, zip(*(item.speeds for item in samples), strict=True)
+            )
+            relative_speed = max(
+                own_speed / speed if 0 < speed < math.inf else 1.0
+                for own_speed, speed in zip(own.speeds, speeds, strict=True)
+            )
+            if MIN_SLOWDOWN * relative_speed < 1:
+                probe_seconds = statistics.median_high(sample.probe_seconds for sample in samples)
+                max_probe_seconds = max(own.probe_seconds / MIN_GAIN, MIN_GAIN * probe_seconds)
+                return Slowness(name, resource, relative_speed, max_probe_seconds)
+        return None

@@ -1,0 +1,42 @@
+"""What a verifier has measured about its own machine."""
+
+from typing import NamedTuple
+
+import msgspec
+
+
+class ProcessUsage(NamedTuple):
+    """The totals since the start of a process, and one sample of its processor's speed."""
+
+    loop_cpu_seconds: float
+    """Of the event loop's thread."""
+    core_cpu_seconds: float
+    """Of all threads, divided by the number of cores."""
+    sent_bytes: int
+    received_bytes: int
+    benchmark_seconds: float
+    """The uninterrupted duration of a computation that is the same on every machine."""
+
+
+class ResourceSample(msgspec.Struct, frozen=True, array_like=True):
+    """One resource of a verifier in one period."""
+
+    speed: float
+    """Comparable between verifiers. The verifier's own load does not lower it."""
+    utilization: float
+    """The fraction of the period in which the verifier used the resource or waited for it."""
+    probe_seconds: float = 0.0
+    """The duration of a fixed operation, which a standby measures too. 0 if there is none."""
+
+
+class Performance(msgspec.Struct, frozen=True):
+    """The measurements of one period, which lasts about one step."""
+
+    period_number: int
+    processor: ResourceSample
+    disk: ResourceSample
+    peak_sent_rate: float
+    peak_received_rate: float
+    """Both in bytes per second, for all connections together."""
+    delayed_probe_fractions: dict[str, float]
+    """By linked verifier, the fraction of the period in which probes to it waited in a queue."""

@@ -1,0 +1,199 @@
+"""Measures this verifier's processor, disk and link, which the leader compares with the others'."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+from collections import Counter
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from stagewise.protocol.parts import Buffer
+from stagewise.protocol.performance import Performance, ProcessUsage, ResourceSample
+from stagewise.transport.host import Disk, Host
+
+TICK_SECONDS = 0.0437
+"""Divides no usual period of throttling, so that the ticks sample all its phases."""
+LATE_TICK_SECONDS = 0.002
+"""Timers have a resolution of 1 ms."""
+SAMPLE_SECONDS = 1.0
+"""Over a shorter time, the kernel's socket buffers would dominate a peak rate."""
+STALL_SECONDS = 0.25
+"""A reply that waits this long for the event loop can exceed the grace of its deadline."""
+
+
+class MeteredDisk:
+    """A `Disk` that counts the bytes of its writes, and the time for which any is waited for."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self.written_bytes = 0
+        self._pending_count = 0
+        self._busy_seconds = self._change_time = 0.0
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._disk, name)
+
+    async def write_files(self, files: Mapping[str, Buffer]) -> None:
+        self.written_bytes += sum(map(len, files.values()))
+        with self._count_pending(1):
+            await self._disk.write_files(files)
+
+    async def write_stream(
+        self, chunks: AsyncIterable[Buffer], get_name: Callable[[], str]
+    ) -> None:
+        async def generate_chunks() -> AsyncIterator[Buffer]:
+            iterator = aiter(chunks)
+            while True:
+                with self._count_pending(-1):  # The wait for a chunk is not the disk's.
+                    chunk = await anext(iterator, None)
+                if chunk is None:
+                    return
+                self.written_bytes += len(chunk)
+                yield chunk
+
+        with self._count_pending(1):
+            await self._disk.write_stream(generate_chunks(), get_name)
+
+    def get_busy_seconds(self) -> float:
+        self._add_pending_count(0)
+        return self._busy_seconds
+
+    @contextlib.contextmanager
+    def _count_pending(self, count: int) -> Iterator[None]:
+        self._add_pending_count(count)
+        try:
+            yield
+        finally:
+            self._add_pending_count(-count)
+
+    def _add_pending_count(self, count: int) -> None:
+        now = asyncio.get_running_loop().time()
+        if self._pending_count > 0:
+            self._busy_seconds += now - self._change_time
+        self._change_time, self._pending_count = now, self._pending_count + count
+
+
+class MeteredHost:
+    """A `Host` with a `MeteredDisk`."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self.disk = MeteredDisk(host.disk)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._host, name)
+
+
+@dataclass
+class _Period:
+    seconds: float = 0.0
+    tick_count: int = 0
+    late_tick_count: int = 0
+    delayed_tick_counts: Counter[str] = field(default_factory=Counter)
+    cpu_seconds: float = 0.0
+    peak_sent_rate: float = 0.0
+    peak_received_rate: float = 0.0
+    benchmark_seconds: float = math.inf
+    disk_probe_seconds: float = math.inf
+
+    def add_sample(self, previous: ProcessUsage, usage: ProcessUsage, seconds: float) -> None:
+        self.seconds += seconds
+        self.cpu_seconds += max(
+            usage.loop_cpu_seconds - previous.loop_cpu_seconds,
+            usage.core_cpu_seconds - previous.core_cpu_seconds,
+        )
+        sent_rate = (usage.sent_bytes - previous.sent_bytes) / seconds
+        received_rate = (usage.received_bytes - previous.received_bytes) / seconds
+        self.peak_sent_rate = max(self.peak_sent_rate, sent_rate)
+        self.peak_received_rate = max(self.peak_received_rate, received_rate)
+        self.benchmark_seconds = min(self.benchmark_seconds, usage.benchmark_seconds)
+
+
+class PerformanceMeter:
+    """No measurement depends on the size of a stage, or on what its workers do."""
+
+    def __init__(
+        self,
+        host: MeteredHost,
+        min_period_seconds: float,
+        get_probe_delays: Callable[[], Mapping[str, bool]],
+    ) -> None:
+        """`get_probe_delays` returns by linked verifier whether the last probe was delayed."""
+        self._host = host
+        self._min_period_seconds = min_period_seconds
+        self._get_probe_delays = get_probe_delays
+        self.step_seconds = 0.0
+        """The usual step time. A shorter period could cover only one phase of a step."""
+        self.performance: Performance | None = None
+        """Of the last complete period."""
+        self.on_stall: Callable[[], None] = lambda: None
+        """Called when the event loop has not run for `STALL_SECONDS`."""
+        self._period = _Period()
+        self._due_time = 0.0
+
+    def record_disk_probe(self, seconds: float) -> None:
+        self._period.disk_probe_seconds = min(self._period.disk_probe_seconds, seconds)
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        loop, disk = asyncio.get_running_loop(), self._host.disk
+        sample_time = self._due_time = loop.time()
+        usage = self._host.measure_usage()
+        for period_number in itertools.count():
+            period = self._period = _Period()
+            written_bytes, busy_seconds = disk.written_bytes, disk.get_busy_seconds()
+            while period.seconds < max(self._min_period_seconds, self.step_seconds):
+                while (seconds := loop.time() - sample_time) < SAMPLE_SECONDS:
+                    await self._wait_for_tick()
+                sample_time += seconds
+                previous, usage = usage, self._host.measure_usage()
+                period.add_sample(previous, usage, seconds)
+            self.performance = Performance(
+                period_number,
+                _compute_processor_sample(period),
+                self._compute_disk_sample(
+                    disk.written_bytes - written_bytes, disk.get_busy_seconds() - busy_seconds
+                ),
+                period.peak_sent_rate,
+                period.peak_received_rate,
+                {
+                    name: period.delayed_tick_counts[name] / period.tick_count
+                    for name in self._get_probe_delays()
+                },
+            )
+
+    async def _wait_for_tick(self) -> None:
+        """The ticks are on a fixed grid, so the late ones sample when the loop could not run."""
+        loop, period = asyncio.get_running_loop(), self._period
+        await asyncio.sleep(self._due_time - loop.time())
+        delay_seconds = max(0.0, loop.time() - self._due_time)
+        if delay_seconds > STALL_SECONDS:
+            self.on_stall()
+        tick_count = 1 + int(delay_seconds / TICK_SECONDS)
+        self._due_time += tick_count * TICK_SECONDS
+        period.tick_count += tick_count
+        period.late_tick_count += math.ceil((delay_seconds - LATE_TICK_SECONDS) / TICK_SECONDS)
+        for name, is_delayed in self._get_probe_delays().items():
+            period.delayed_tick_counts[name] += tick_count * is_delayed
+
+    def _compute_disk_sample(self, written_bytes: int, busy_seconds: float) -> ResourceSample:
+        """A period without a write, or without a finished probe, repeats the previous value."""
+        period = self._period
+        previous = self.performance.disk if self.performance else ResourceSample(math.inf, 0.0)
+        is_probed = math.isfinite(period.disk_probe_seconds)
+        return ResourceSample(
+            written_bytes / busy_seconds if busy_seconds else previous.speed,
+            busy_seconds / period.seconds,
+            period.disk_probe_seconds if is_probed else previous.probe_seconds,
+        )
+
+
+def _compute_processor_sample(period: _Period) -> ResourceSample:
+    """Lateness beyond the process's own CPU time is a pause, or another program's use."""
+    late_fraction = period.late_tick_count / period.tick_count
+    cpu_fraction = min(1.0, period.cpu_seconds / period.seconds)
+    available_fraction = max(1 - max(0.0, late_fraction - cpu_fraction), 1 / period.tick_count)
+    seconds = period.benchmark_seconds / available_fraction
+    return ResourceSample(1 / seconds, max(late_fraction, cpu_fraction), seconds)

@@ -1,0 +1,234 @@
+"""Stages leave a slow verifier for a faster one, and for no other reason. All times are virtual."""
+
+import pytest
+
+from stagewise.protocol.records import Assignment
+from stagewise.protocol.trusted import Probe
+from stagewise.testing.harness.run import Harness
+from stagewise.transport.link import LinkProfile
+from stagewise.verifier.scheduling.pool import WorkerPool
+from tests.verifier import test_scheduling
+from tests.verifier.test_worker_sessions import run_for_seconds
+
+STAGE_COUNT = 3
+BACKUP_INDEX, STANDBY_INDEX = 3, 4
+"""The first only holds the second copy of the last stage, and the second holds nothing."""
+OBSERVATION_SECONDS = 14
+LARGER_MODEL = ["model.hidden_size=64", "model.intermediate_size=176"]
+
+
+def create_harness(*overrides, verifier_count=5, worker_count=2) -> Harness:
+    harness = test_scheduling.create_harness(
+        worker_count,
+        f"model.stage_count={STAGE_COUNT}",
+        f"model.layer_count={STAGE_COUNT}",
+        f"local.verifier_count={verifier_count}",
+        "training.microbatch_count=8",
+        "training.overlap_ramp_steps=0",
+        *overrides,
+    )
+    for worker in harness.cluster.workers:
+        worker.link.profile = LinkProfile(1e9, 1e9, 0.2)
+    return harness
+
+
+def record_moves(harness):
+    """Run the first steps, and return the list that receives the later placements."""
+    harness.run_steps(6)
+    moves, add_record = [], harness.totals.add_record
+
+    def add_observed_record(record):
+        add_record(record)
+        if isinstance(record, Assignment):
+            moves.append(record.placements)
+
+    harness.totals.add_record = add_observed_record
+    return moves
+
+
+def throttle_process(machine, running_fraction=0.1, period_seconds=0.5):
+    world = machine.world
+
+    def pause_process():
+        machine.process.is_paused, now = True, world.loop.now
+        end_time = now + (1 - running_fraction) * period_seconds
+        world.schedule(end_time, world.loop.resume_process, machine.process)
+        world.schedule(now + period_seconds, pause_process)
+
+    pause_process()
+
+
+def slow_down_processor(machine):
+    """The stages of these runs compute on the event loop, where the simulator takes no time."""
+
+    def add_cpu_time():
+        machine.process.cpu_seconds += 0.1
+        machine.world.schedule(machine.world.loop.now + 0.1, add_cpu_time)
+
+    machine.compute_seconds *= 10
+    add_cpu_time()
+
+
+def saturate_processor(machine):
+    slow_down_processor(machine)
+    machine.compute_seconds /= 10
+
+
+def slow_down_disk(machine):
+    machine.world.outlier_factor, machine.disk.latency_seconds = 1, 0.4
+
+
+def slow_down_link(machine):
+    machine.network.get_link(machine.name).profile = LinkProfile(1.3e6, 1.3e6)
+
+
+def list_holders(harness):
+    return {name for placement in harness.totals.state.placements for name in placement.holders}
+
+
+def get_warnings(harness):
+    return "\n".join(harness.get_status().warnings)
+
+
+@pytest.mark.parametrize(
+    ("slow_down", "index", "resource"),
+    [
+        (throttle_process, 1, "processor"),
+        (throttle_process, BACKUP_INDEX, "processor"),
+        (slow_down_processor, 1, "processor"),
+        (slow_down_disk, 1, "disk"),
+        (slow_down_disk, BACKUP_INDEX, "disk"),
+        (slow_down_link, 1, "link"),
+    ],
+)
+def test_stages_leave_a_slow_verifier_once(slow_down, index, resource):
+    # The link's probes would be most of the traffic of a smaller model.
+    with create_harness(*LARGER_MODEL * (resource == "link")) as harness:
+        moves, machine = record_moves(harness), harness.cluster.verifiers[index]
+        slow_down(machine)
+        run_for_seconds(harness, OBSERVATION_SECONDS)
+        assert len(moves) == 1 and machine.name not in list_holders(harness)
+        assert len({placement.owner for placement in moves[0]}) == STAGE_COUNT
+        harness.run_steps(harness.totals.step_count + 8)
+        assert len(moves) == 1
+        expected = f"{machine.name} has lost its stages, because its {resource} was slow"
+        assert get_warnings(harness) == expected
+
+
+@pytest.mark.parametrize("slow_down", [throttle_process, slow_down_disk])
+def test_no_stage_moves_if_all_verifiers_are_slow(slow_down):
+    with create_harness() as harness:
+        moves = record_moves(harness)
+        for machine in harness.cluster.verifiers[:STANDBY_INDEX]:
+            slow_down(machine)
+        run_for_seconds(harness, 2 * OBSERVATION_SECONDS)
+        assert not moves and not get_warnings(harness)
+
+
+def test_no_stage_moves_for_more_work_or_for_slowness_that_delays_nothing():
+    with create_harness() as harness:
+        moves, verifiers = record_moves(harness), harness.cluster.verifiers
+        saturate_processor(verifiers[2])
+        verifiers[0].compute_seconds *= 10
+        verifiers[1].disk.latency_seconds *= 10
+        run_for_seconds(harness, OBSERVATION_SECONDS)
+        assert not moves and not get_warnings(harness)
+
+
+def test_no_stage_moves_if_its_workers_fill_the_link():
+    with create_harness(*LARGER_MODEL) as harness:
+        cluster, machine = harness.cluster, harness.cluster.verifiers[1]
+        for verifier in cluster.verifiers:
+            machine.network.get_link(verifier.name).profile = LinkProfile(1e7, 1e9)
+        moves, worker_name = record_moves(harness), cluster.list_workers(1)[0].machine.name
+
+        def send_unrequested_bytes():
+            for socket in machine.network.sockets:
+                if (socket.process.name, socket.peer.process.name) == (machine.name, worker_name):
+                    socket.connection.notify(Probe(bytes(120_000)))
+            machine.world.schedule(machine.world.loop.now + 0.1, send_unrequested_bytes)
+
+        machine.world.schedule(machine.world.loop.now, send_unrequested_bytes)
+        run_for_seconds(harness, OBSERVATION_SECONDS)
+        assert not moves and not get_warnings(harness)
+
+
+def test_no_stage_moves_for_its_slow_workers():
+    with create_harness() as harness:
+        moves = record_moves(harness)
+        for worker in harness.cluster.list_workers(1):
+            throttle_process(worker.machine)
+            worker.link.profile = LinkProfile(2e5, 2e5, 0.2)
+        run_for_seconds(harness, 2 * OBSERVATION_SECONDS)
+        assert not moves and not get_warnings(harness)
+
+
+@pytest.mark.parametrize("slow_down", [throttle_process, slow_down_disk])
+def test_stage_does_not_move_to_a_standby_that_is_as_slow(slow_down):
+    with create_harness() as harness:
+        moves = record_moves(harness)
+        slow_down(harness.cluster.verifiers[STANDBY_INDEX])
+        harness.cluster.verifiers[BACKUP_INDEX].memory_bytes = 1
+        run_for_seconds(harness, OBSERVATION_SECONDS / 2)
+        slow_down(harness.cluster.verifiers[1])
+        run_for_seconds(harness, OBSERVATION_SECONDS)
+        harness.run_steps(harness.totals.step_count + 4)
+        assert len(moves) == 1 and not list_holders(harness) & {"verifier-1", "verifier-4"}
+
+
+def test_stage_does_not_return_to_a_verifier_that_restarts_slow():
+    with create_harness(verifier_count=STAGE_COUNT) as harness:
+        moves, machine = record_moves(harness), harness.cluster.verifiers[1]
+        machine.kill_process()
+        harness.run_until(lambda: moves)
+        machine.start_process()
+        throttle_process(machine)
+        run_for_seconds(harness, 2 * OBSERVATION_SECONDS)
+        assert len(moves) == 1
+        assert get_warnings(harness).startswith("verifier-1 is slow: its processor")
+
+
+def test_stage_stays_on_a_slow_verifier_that_the_run_needs(monkeypatch):
+    failures, add_failure = [], WorkerPool.add_failure
+
+    def add_observed_failure(pool, worker_id):
+        record = pool.detector.get_record(worker_id)
+        add_failure(pool, worker_id)
+        failures.append(pool.detector.get_record(worker_id) != record)
+
+    with create_harness(verifier_count=STAGE_COUNT, worker_count=6) as harness:
+        for worker in harness.cluster.workers:
+            worker.link.profile = LinkProfile(2e6, 1e9, 0.02)
+        moves = record_moves(harness)
+        for machine in harness.cluster.verifiers:
+            machine.memory_bytes = 1
+        monkeypatch.setattr(WorkerPool, "add_failure", add_observed_failure)
+        throttle_process(harness.cluster.verifiers[1], period_seconds=1.0)
+        harness.run_steps(harness.totals.step_count + 12)
+        assert not moves
+        assert "verifier-1 is slow: its processor" in get_warnings(harness)
+        assert not any(failures)
+
+
+def test_slow_verifier_regains_its_stages_if_the_run_needs_it():
+    with create_harness(verifier_count=4) as harness:
+        moves, verifiers = record_moves(harness), harness.cluster.verifiers
+        throttle_process(verifiers[1])
+        harness.run_until(lambda: moves)
+        harness.run_steps(harness.totals.step_count + 2)
+        for machine in (verifiers[0], verifiers[2]):
+            machine.memory_bytes = 1
+        run_for_seconds(harness, 2)
+        verifiers[3].kill_process()
+        harness.run_steps(harness.totals.step_count + 6)
+        assert harness.totals.state.placements[1].owner == "verifier-1"
+
+
+def test_restarted_verifier_does_not_interrupt_the_steps():
+    with create_harness() as harness:
+        moves, machine = record_moves(harness), harness.cluster.verifiers[1]
+        machine.kill_process()
+        harness.run_until(lambda: moves)
+        machine.start_process()
+        run_for_seconds(harness, OBSERVATION_SECONDS)
+        assert len(moves) == 1 and not get_warnings(harness)
