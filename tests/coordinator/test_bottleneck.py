@@ -5,11 +5,13 @@ import functools
 
 import pytest
 
+from stagewise.coordinator.slowness import SlownessMonitor
 from stagewise.dashboard.metrics import render_metrics
 from stagewise.testing.harness import workers
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.durability import StageStorage
 from tests.verifier.test_scheduling import create_harness
+from tests.verifier.test_worker_sessions import run_for_seconds
 
 
 def measure_bottleneck(worker_link=None, verifier_link=None):
@@ -66,3 +68,36 @@ def test_slow_storage_is_the_bottleneck(monkeypatch):
 def test_long_round_trips_are_reported_as_latency():
     status = measure_bottleneck(worker_link=LinkProfile(1e9, 1e9, 0.4))
     assert status.bottleneck.description.startswith("latency")
+
+
+def pause_machines(harness, machines, seconds):
+    for machine in machines:
+        machine.process.is_paused = True
+    run_for_seconds(harness, seconds)
+    for machine in machines:
+        harness.cluster.world.loop.resume_process(machine.process)
+
+
+def measure_throttled_bottleneck(harness, machines, period_seconds):
+    """Let `machines` run for a tenth of each period."""
+    while harness.totals.step_count < 20:
+        pause_machines(harness, machines, 0.9 * period_seconds)
+        run_for_seconds(harness, 0.1 * period_seconds)
+    return harness.get_status().bottleneck
+
+
+def test_throttled_backup_verifier_is_not_reported_as_the_optimizer(monkeypatch):
+    """The third verifier owns no stage, and backs up stage 1."""
+    monkeypatch.setattr(SlownessMonitor, "is_improvement", lambda *arguments: False)
+    with create_harness(3, "local.verifier_count=3") as harness:
+        harness.run_steps(4)
+        bottleneck = measure_throttled_bottleneck(harness, harness.cluster.verifiers[2:], 0.1)
+    assert (bottleneck.stage_index, bottleneck.resource) == (1, "backup")
+
+
+def test_throttled_workers_are_not_reported_as_the_verifier():
+    with create_harness(3, "training.overlap_ramp_steps=0") as harness:
+        harness.run_steps(4)
+        machines = [worker.machine for worker in harness.cluster.list_workers(1)]
+        bottleneck = measure_throttled_bottleneck(harness, machines, 1.0)
+    assert (bottleneck.stage_index, bottleneck.resource) == (1, "worker_delay")

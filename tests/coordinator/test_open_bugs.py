@@ -21,40 +21,6 @@ def mark_open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-def pause_machines(harness, machines, seconds):
-    for machine in machines:
-        machine.process.is_paused = True
-    run_for_seconds(harness, seconds)
-    for machine in machines:
-        harness.cluster.world.loop.resume_process(machine.process)
-
-
-def measure_throttled_bottleneck(harness, machines, period_seconds):
-    """Let `machines` run for a tenth of each period."""
-    while harness.totals.step_count < 20:
-        pause_machines(harness, machines, 0.9 * period_seconds)
-        run_for_seconds(harness, 0.1 * period_seconds)
-    return harness.get_status().bottleneck
-
-
-@mark_open_bug("the optimizer's time includes the wait for the backup")
-def test_throttled_backup_verifier_is_not_reported_as_the_optimizer():
-    """The third verifier owns no stage, and backs up stage 1."""
-    with create_harness(3, "local.verifier_count=3") as harness:
-        harness.run_steps(4)
-        bottleneck = measure_throttled_bottleneck(harness, harness.cluster.verifiers[2:], 0.1)
-    assert bottleneck.resource != "optimizer"
-
-
-@mark_open_bug("a worker's unexplained wait is charged to the verifier")
-def test_throttled_workers_are_not_reported_as_the_verifier():
-    with create_harness(3, "training.overlap_ramp_steps=0") as harness:
-        harness.run_steps(4)
-        machines = [worker.machine for worker in harness.cluster.list_workers(1)]
-        bottleneck = measure_throttled_bottleneck(harness, machines, 1.0)
-    assert bottleneck.resource != "verifier_throughput"
-
-
 @mark_open_bug("the required count ignores trusted workers")
 def test_stage_that_commits_with_a_trusted_worker_reports_no_higher_need(monkeypatch):
     def create_trusted_invitation(*arguments):

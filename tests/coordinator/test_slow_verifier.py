@@ -14,7 +14,12 @@ STAGE_COUNT = 3
 BACKUP_INDEX, STANDBY_INDEX = 3, 4
 """The first only holds the second copy of the last stage, and the second holds nothing."""
 OBSERVATION_SECONDS = 14
-LARGER_MODEL = ["model.hidden_size=64", "model.intermediate_size=176"]
+# Probes would be most of a smaller model's traffic, and polls wait in the link's only queue.
+LINK_OVERRIDES = [
+    "model.hidden_size=64",
+    "model.intermediate_size=176",
+    "cluster.failover_seconds=4",
+]
 
 
 def create_harness(*overrides, verifier_count=5, worker_count=2) -> Harness:
@@ -79,7 +84,7 @@ def slow_down_disk(machine):
 
 
 def slow_down_link(machine):
-    machine.network.get_link(machine.name).profile = LinkProfile(1.3e6, 1.3e6)
+    machine.network.get_link(machine.name).profile = LinkProfile(1.2e6, 1.2e6)
 
 
 def list_holders(harness):
@@ -102,11 +107,10 @@ def get_warnings(harness):
     ],
 )
 def test_stages_leave_a_slow_verifier_once(slow_down, index, resource):
-    # The link's probes would be most of the traffic of a smaller model.
-    with create_harness(*LARGER_MODEL * (resource == "link")) as harness:
+    with create_harness(*LINK_OVERRIDES * (resource == "link")) as harness:
         moves, machine = record_moves(harness), harness.cluster.verifiers[index]
         slow_down(machine)
-        run_for_seconds(harness, OBSERVATION_SECONDS)
+        run_for_seconds(harness, 7 * harness.config.cluster.failover_seconds)
         assert len(moves) == 1 and machine.name not in list_holders(harness)
         assert len({placement.owner for placement in moves[0]}) == STAGE_COUNT
         harness.run_steps(harness.totals.step_count + 8)
@@ -136,7 +140,7 @@ def test_no_stage_moves_for_more_work_or_for_slowness_that_delays_nothing():
 
 
 def test_no_stage_moves_if_its_workers_fill_the_link():
-    with create_harness(*LARGER_MODEL) as harness:
+    with create_harness(*LINK_OVERRIDES) as harness:
         cluster, machine = harness.cluster, harness.cluster.verifiers[1]
         for verifier in cluster.verifiers:
             machine.network.get_link(verifier.name).profile = LinkProfile(1e7, 1e9)

@@ -1,4 +1,4 @@
-"""The usage meter's estimate of the time for which the verifier is busy."""
+"""The usage meter's estimate of the time for which the workers' requests wait."""
 
 import asyncio
 from unittest import mock
@@ -9,7 +9,7 @@ from stagewise.verifier.scheduling.pacing import Load
 from stagewise.verifier.scheduling.usage import PERIOD_STEP_COUNT, UsageMeter
 
 
-def measure_verifier_seconds(waits_by_step):
+def measure_wait_seconds(waits_by_step):
     """Each item of `waits_by_step` maps worker IDs to the seconds that their request waits."""
 
     async def record_steps():
@@ -23,16 +23,17 @@ def measure_verifier_seconds(waits_by_step):
                 link = mock.Mock(worker_id=worker_id, timing=timing)
                 meter.record_reply(link, request, 0, seconds)
             meter.record_step(0.0)
-        return meter.usage.busy_seconds["verifier_throughput"]
+        seconds = meter.usage.busy_seconds
+        return seconds["verifier_throughput"] + seconds["worker_delay"]
 
     return asyncio.run(record_steps())
 
 
 def test_change_of_the_active_workers_does_not_lower_the_estimate():
     waits = [dict.fromkeys(range(3 * step, 3 * step + 3), 8.0) for step in range(PERIOD_STEP_COUNT)]
-    assert measure_verifier_seconds(waits) == pytest.approx(8.0)
+    assert measure_wait_seconds(waits) == pytest.approx(8.0)
 
 
-def test_wait_of_one_worker_does_not_count_for_the_verifier():
+def test_wait_of_one_worker_does_not_count_for_the_stage():
     waits = [{0: 8.0, 1: 0.0, 2: 0.0}] * PERIOD_STEP_COUNT
-    assert measure_verifier_seconds(waits) == pytest.approx(0.0)
+    assert measure_wait_seconds(waits) == pytest.approx(0.0)

@@ -10,8 +10,10 @@ RESOURCE_DESCRIPTIONS: dict[ResourceName, str] = {
     "worker_uplink": "a worker's uplink",
     "worker_downlink": "a worker's downlink",
     "worker_device": "a worker's device",
+    "worker_delay": "the pauses and delays of most workers",
     "verifier_throughput": "the verifier's link or processor",
     "optimizer": "the optimizer with its storage",
+    "backup": "the copy to the backup verifier",
 }
 
 

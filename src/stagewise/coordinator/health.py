@@ -383,7 +383,12 @@ class HealthMonitor:
         health, loop = self._verifiers[name], asyncio.get_running_loop()
         while True:
             start_time = loop.time()
-            poll = Poll(self.activity, self.step_seconds or 0, self._slowness.delays_workers(name))
+            poll = Poll(
+                self.activity,
+                self.step_seconds or 0.0,
+                self._slowness.delays_workers(name),
+                self._slowness.get_utilization(name),
+            )
             try:
                 async with asyncio.timeout(2 * self._timeout_seconds):
                     report = await self._peers.call(name, poll, VerifierReport, channel="health")

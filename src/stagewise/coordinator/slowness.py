@@ -62,6 +62,7 @@ class SlownessMonitor:
         self._known: dict[str, Performance] = {}
         """Also of the verifiers that are unhealthy now."""
         self._samples: dict[str, dict[Resource, _Sample]] = {}
+        self._utilizations: dict[str, float] = {}
         self._max_rates: dict[str, tuple[float, ...]] = {}
         """The highest sent and received rates that each verifier has shown."""
         self._findings: dict[str, list[Slowness]] = defaultdict(list)
@@ -94,6 +95,10 @@ class SlownessMonitor:
         """Return whether its processor or link was slow in the last period."""
         findings = self._findings.get(name, [])
         return bool(findings) and findings[-1].resource != "disk"
+
+    def get_utilization(self, name: str) -> float:
+        """Return that of the processor or the link, including a queue that may be a peer's."""
+        return self._utilizations.get(name, 0.0)
 
     def is_faster(self, name: str, slowness: Slowness) -> bool:
         """Return whether `name` has been measured, and shows no sign of the same slowness."""
@@ -133,6 +138,7 @@ class SlownessMonitor:
     def _create_samples(self, name: str) -> dict[Resource, _Sample]:
         performance = self._performances[name]
         congestion = self._compute_congestion(name)
+        self._utilizations[name] = max(performance.processor.utilization, congestion)
         if len(performance.delayed_probe_fractions) == 1:  # The queue may be the peer's.
             [peer] = performance.delayed_probe_fractions
             congestion = max(0.0, congestion - self._compute_congestion(peer))
@@ -154,7 +160,7 @@ class SlownessMonitor:
 
         A busy processor at either end delays a probe too, and so does not count.
         """
-        outgoing, incoming = [], []
+        outgoing, incoming = list[float](), list[float]()
         for sender, performance in self._performances.items():
             for peer, fraction in performance.delayed_probe_fractions.items():
                 if name in (sender, peer) and peer in self._performances:

@@ -23,7 +23,13 @@ RunState = Literal[
     "unknown",
 ]
 ResourceName = Literal[
-    "worker_uplink", "worker_downlink", "worker_device", "verifier_throughput", "optimizer"
+    "worker_uplink",
+    "worker_downlink",
+    "worker_device",
+    "worker_delay",
+    "verifier_throughput",
+    "optimizer",
+    "backup",
 ]
 LOADING_CAUSE = "loading the stage's state"
 REFUSED_SETTINGS_PREFIX = "the run file's changes outside [data] do not apply until they fit: "

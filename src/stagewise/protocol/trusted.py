@@ -182,6 +182,8 @@ class Poll(Message, frozen=True):
     """The usual step time, or 0 if it is unknown."""
     is_slow: bool = False
     """The verifier's processor or link is slow, so its workers seem late."""
+    utilization: float = 0.0
+    """Of the verifier's processor or link, in its last period."""
 
 
 class OpenForwarding(Message, frozen=True):

@@ -208,14 +208,22 @@ class BlobStore:
 
     async def replicate_blobs(
         self, new: Mapping[BlobId, Buffer], required: Sequence[BlobId], backup: str | None
-    ) -> None:
-        """Return once `new` and `required` are durable and intact here and on `backup`.
+    ) -> float:
+        """Make `new` and `required` durable and intact here and on `backup`.
 
+        Returns the seconds for which it waited after `new` was written here.
         Raises `BlobUnavailableError`, `OSError` (this disk, or the link) or `RequestError` (the
         backup's disk).
         """
         old = [blob_id for blob_id in required if blob_id not in new]
-        operations = [self._write_blobs(new), self._repair_blobs(old, backup)]
+        loop, write_end_time = asyncio.get_running_loop(), 0.0
+
+        async def write_new_blobs() -> None:
+            nonlocal write_end_time
+            await self._write_blobs(new)
+            write_end_time = loop.time()
+
+        operations = [write_new_blobs(), self._repair_blobs(old, backup)]
         if backup is not None:
             operations.append(self._send_to_backup(new, old, backup))
         finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -227,6 +235,7 @@ class BlobStore:
             await _run_all(operations)
         finally:
             finished.set_result(None)
+        return loop.time() - write_end_time
 
     async def collect_garbage(
         self,

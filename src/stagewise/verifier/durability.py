@@ -93,6 +93,8 @@ class StageStorage:
         self._store_deadline = math.inf
         self._step_blob_ids: list[BlobId] = []
         """Those that `store_step` is replicating. Empty while it hashes or writes a snapshot."""
+        self.backup_wait_seconds = 0.0
+        """How long the last step waited for the backup after this disk had it."""
         self.delta_history: DeltaHistory | None = None
         """Of the logs that `load_state` has replayed. A lost owner may not have sent the last."""
 
@@ -153,7 +155,7 @@ class StageStorage:
         try:
             update_id = await self._host.run_blocking(create_blob_id, attempt_number, update.log)
             self._step_blob_ids = [*blobs, update_id]
-            await self._blobs.replicate_blobs(
+            self.backup_wait_seconds = await self._blobs.replicate_blobs(
                 {**blobs, update_id: update.log}, required, placement.backup
             )
         except BlobUnavailableError as error:

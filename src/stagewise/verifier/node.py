@@ -76,6 +76,7 @@ from stagewise.verifier.performance import MeteredHost, PerformanceMeter
 from stagewise.verifier.reachability import LinkProber
 from stagewise.verifier.relays.stage_relays import StageRelays
 from stagewise.verifier.resources import NO_LIMITS, ResourceLimits, measure_capacity, probe_disk
+from stagewise.verifier.stage import Stage
 from stagewise.verifier.supervision import run_with_restarts
 from stagewise.verifier.surplus import delete_surplus_copies
 
@@ -262,7 +263,7 @@ class Verifier:
         cluster = self._peers.cluster
         self._peers.add_verifiers(self._mirror.state.verifiers)
         if cluster != self._peers.cluster:  # A relay learns the addresses when it joins.
-            for stage in filter(None, (hosted.stage for hosted in self._stages.values())):
+            for stage in self._list_loaded_stages():
                 stage.workers.relays.disconnect_relays("the verifiers have changed")
         self._prober.add_verifiers(self._mirror.state.verifiers)
         self._blobs.ledger_length = self._mirror.state.length
@@ -371,12 +372,17 @@ class Verifier:
             if is_returning or name not in previous_holders:
                 self._peers.disconnect(name)
 
+    def _list_loaded_stages(self) -> list[Stage]:
+        return [hosted.stage for hosted in self._stages.values() if hosted.stage]
+
     def _excuse_workers(self) -> None:
-        for stage in filter(None, (hosted.stage for hosted in self._stages.values())):
+        for stage in self._list_loaded_stages():
             stage.workers.relays.excuse_workers()
 
     def _create_report(self, poll: Poll) -> VerifierReport:
         self._meter.step_seconds = poll.step_seconds
+        for stage in self._list_loaded_stages():
+            stage.workers.pool.meter.record_verifier_utilization(poll.utilization)
         if poll.is_slow:
             self._excuse_workers()
         return VerifierReport(

@@ -140,7 +140,8 @@ class Stage:
             ledger, update, detector_state, request.attachments, contributors
         )
         self._stored_detector, self._prepared = commit.detector, update
-        self.workers.pool.meter.record_step(asyncio.get_running_loop().time() - start_time)
+        seconds = asyncio.get_running_loop().time() - start_time
+        self.workers.pool.meter.record_step(seconds, self._storage.backup_wait_seconds)
         return Prepared(
             msgspec.structs.replace(
                 commit,

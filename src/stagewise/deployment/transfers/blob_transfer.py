@@ -46,8 +46,9 @@ async def transfer_blobs(
         for directory in source_directories:
             with contextlib.suppress(FileNotFoundError, BlobUnavailableError):
                 await asyncio.to_thread(_copy_durably, directory, path, output_directory / path)
-                return await store.replicate_blobs({}, [blob_id], None)
-        return await store.replicate_blobs({}, [blob_id], None)
+                await store.replicate_blobs({}, [blob_id], None)
+                return
+        await store.replicate_blobs({}, [blob_id], None)
 
     try:
         async with lease_blobs(peers, running_names, blob_ids, replaced_lease_id):

@@ -20,6 +20,7 @@ class UsageMeter:
     def __init__(self) -> None:
         self.usage: StageUsage | None = None
         """Of the last complete period."""
+        self._utilization_time: float | None = None
         self._start_period()
         self._start_step()
 
@@ -42,14 +43,19 @@ class UsageMeter:
         self._waits[link.worker_id] += max(0.0, min(service_seconds, seconds) - sum(load))
         self._download_seconds[link.worker_id] += load.downlink
 
-    def record_step(self, optimizer_seconds: float) -> None:
+    def record_verifier_utilization(self, utilization: float) -> None:
+        """It applies to the time since the previous call."""
+        now = asyncio.get_running_loop().time()
+        self._busy_seconds += utilization * (now - (self._utilization_time or now))
+        self._utilization_time = now
+
+    def record_step(self, prepare_seconds: float, backup_seconds: float = 0.0) -> None:
         """The work of refused attempts counts toward the next step, as their time does."""
-        self._optimizer_seconds += optimizer_seconds
+        self._optimizer_seconds += prepare_seconds - backup_seconds
+        self._backup_seconds += backup_seconds
         # The active workers change within a period, and an inactive one does not measure the link.
         if self._waits:
-            self._verifier_seconds += statistics.median(
-                map(self._compute_verifier_seconds, self._waits)
-            )
+            self._wait_seconds += statistics.median(map(self._compute_wait_seconds, self._waits))
         self._start_step()
         self._step_count += 1
         if self._step_count < PERIOD_STEP_COUNT or not (loads := self._loads.values()):
@@ -58,8 +64,16 @@ class UsageMeter:
             "worker_uplink": max(load.uplink for load in loads),
             "worker_downlink": max(load.downlink for load in loads),
             "worker_device": max(load.device for load in loads),
-            "verifier_throughput": self._verifier_seconds,
+        }
+        # The verifier's own measurement tells whether it or its workers have caused the waits.
+        verifier_seconds = self._busy_seconds
+        if self._wait_seconds < max(totals.values()):
+            verifier_seconds = min(verifier_seconds, self._wait_seconds)
+        totals |= {
+            "worker_delay": max(0.0, self._wait_seconds - verifier_seconds),
+            "verifier_throughput": verifier_seconds,
             "optimizer": self._optimizer_seconds,
+            "backup": self._backup_seconds,
         }
         self.usage = StageUsage(
             {name: seconds / self._step_count for name, seconds in totals.items()},
@@ -68,7 +82,7 @@ class UsageMeter:
         )
         self._start_period()
 
-    def _compute_verifier_seconds(self, worker_id: int) -> float:
+    def _compute_wait_seconds(self, worker_id: int) -> float:
         """If a worker mostly waits, the verifier has also limited its peak download rate."""
         wait_seconds, download_seconds = self._waits[worker_id], self._download_seconds[worker_id]
         return wait_seconds + download_seconds * (wait_seconds > download_seconds)
@@ -79,7 +93,9 @@ class UsageMeter:
         self._download_seconds = defaultdict[int, float](float)
 
     def _start_period(self) -> None:
-        self._step_count, self._optimizer_seconds, self._verifier_seconds = 0, 0.0, 0.0
+        self._step_count, self._optimizer_seconds, self._backup_seconds = 0, 0.0, 0.0
+        self._wait_seconds = self._busy_seconds = 0.0
+        """Of the median worker, and of the verifier's processor or link."""
         self._loads = defaultdict[int, Load](Load)
         self._byte_counts, self._pass_counts = Counter[bool](), Counter[bool]()
         """Both by whether the request is an audit."""
