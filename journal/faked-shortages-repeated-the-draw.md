@@ -48,7 +48,7 @@ The runs have 16 × 30 workers, a random tenth hostile, and 200 shortages, each 
 | With the return | 1 | 2 | 901 |
 
 The gain is near the noise, and costs 2.6 times the downloads. It cannot reach chance either: `h` absent attackers bring about `h` workers, and vote beside them on their return.
-A rough binomial estimate of that floor is 2% for any of 16 stages. Only one design avoids it: a worker that has been replaced gets its vote back only once its replacement has left.
+With 11 such workers, the binomial chance of over 10 votes in any of 16 stages is 3%. Only one design avoids it: a worker that has been replaced gets its vote back only once its replacement has left.
 An absent attacker could then at best be exchanged for another. That needs a new ledger record and two downloads for each honest absence, and is not built.
 
 **Cost.** About 30 bytes in each enrolment. Workers of earlier releases are ranked by their invitation's ID alone.
