@@ -32,4 +32,4 @@ Six of the nine shares also had a wrong hand-off, for which a real verifier woul
 A comparison with the true upload, which auditors keep, would spare these workers. It would put a whole upload on an honest peer's uplink before each eviction for a gross one. The device has the same
 error in every repetition, so its three ordinary strikes would follow anyway. It is not built, and `fault_on_both_back_ends` is an expected failure.
 
-By reading, two kinds remain besides: a change of several words in a result that is gross or half gross, and an operand that changes in the worker's memory before both computations.
+By reading, a change of several words in a result that is gross or half gross can still evict. [Changed operands](flipped-bit-in-an-operand.md) no longer do.

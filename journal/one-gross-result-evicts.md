@@ -105,7 +105,7 @@ The verifier measures 8 microbatches in each attempt, and copies the channels on
 - These get ordinary strikes: a doubled result where honest sizes vary as much, an upload from a few steps ago whose slope is near 1, a hand-off before a restarted verifier has 8 samples,
   anything but zeros and non-finite values in a probe, a task that replaces a late one, a late upload, and an upload beside a wrong hand-off of the same share.
   Next: store the samples with the baselines, learn limits for probes, and normalize the last stage's gradient by its losses.
-- A fault that gives the same gross bits on both back ends, and spares the self-test, evicts at once. So can a change of an operand before both computations.
+- A fault that gives the same gross bits on both back ends, and spares the self-test, evicts at once.
 - A model tester found three more ways out: corrupt only the channels from 128 on, withhold the last part of an outvoted upload, or send a whole upload late, which gives no strike at all.
 - A neighbour that crafts operands within the limits can cause repetitions, until its own third strike. A late upload is not excused.
 - Attackers that are a majority of a stage's live voters evict an honest worker for one unusual result, and not in five attempts.

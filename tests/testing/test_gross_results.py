@@ -11,7 +11,7 @@ from stagewise.detection.gross.hand_offs import CHANNEL_COUNT, HandOffTest
 from stagewise.detection.gross.limits import FeatureSamples
 from stagewise.detection.state import decode_state
 from stagewise.detection.worker_states import BACKOFF_FACTOR
-from stagewise.protocol.worker import Forward, LinkSample, Tensors
+from stagewise.protocol.worker import Backward, Forward, LinkSample, Tensors
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.tasks import StageTasks
@@ -144,6 +144,26 @@ def test_p4_attacker_is_evicted_although_the_true_result_is_unusual(monkeypatch)
         spec = parse_attack_spec(f"{GROSS_RESULTS[1]},{ONE_TRY}")
         harness.cluster.list_workers(1)[0].start_attack(spec, {})
         assert_final_strike(run_case(harness, Case("", (), 8)))
+
+
+@pytest.mark.parametrize("task_type", [Forward, Backward])
+@pytest.mark.parametrize("relay_count", [0, 1])
+def test_p9_operand_that_changes_in_the_queue_gives_no_strike(monkeypatch, task_type, relay_count):
+    """The changed operand is not finite, on both back ends."""
+    execute_batch, changed_tasks = AttackingEngine.execute_batch, []
+
+    def change_operand(engine, batch):
+        task = batch[0]
+        is_target = isinstance(task, task_type) and engine.codecs.layout.stage_index == 1
+        if is_target and task.limits and not changed_tasks:
+            changed_tasks.append(task)
+            task.get_hand_offs()[0] = b"\xff" * len(task.get_hand_offs()[0])
+        return execute_batch(engine, batch)
+
+    monkeypatch.setattr(AttackingEngine, "execute_batch", change_operand)
+    with create_harness(*FOUR_WORKERS, f"local.relays_per_stage={relay_count}") as harness:
+        harness.run_steps(8)
+    assert changed_tasks and not any(harness.totals.strike_counts)
 
 
 class ScaledLaterChannels:

@@ -6,7 +6,12 @@ from msgspec.structs import replace
 
 from stagewise.detection.gross.limits import OPERAND_COLUMNS, Feature, encode_limits
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import FetchUpload, WeightGradient
+from stagewise.protocol.worker import (
+    FetchUpload,
+    WeightGradient,
+    compute_digest,
+    compute_operand_digest,
+)
 from stagewise.testing.fault_trials import FaultTrials
 from stagewise.testing.requests import execute_requests
 from stagewise.worker.errors import DeviceFaultError
@@ -56,6 +61,20 @@ def test_p9_unusual_result_of_a_wrong_kernel_is_withheld():
     forward = worker.load_share(0).create_forward([0])
     with pytest.raises(DeviceFaultError, match="two computations"):
         worker.engine.execute_batch([replace(forward, limits=create_unreachable_limits())])
+
+
+@pytest.mark.parametrize("task_index", [1, 2], ids=["backward", "upload"])
+def test_p9_result_is_withheld_if_the_stored_input_has_changed(task_index):
+    worker = Worker(1)
+    forward, backward, upload = worker.load_share(0).create_tasks()
+    columns = zip(forward.labels, forward.inputs, backward.output_gradients, strict=True)
+    digests = [compute_operand_digest(key, *map(compute_digest, items)) for key, *items in columns]
+    inputs = list(map(bytearray, forward.inputs))
+    tasks = replace(forward, inputs=inputs), replace(backward, operand_digests=digests), upload
+    execute_requests(worker.engine, tasks[:task_index])
+    inputs[0][0] ^= 1
+    with pytest.raises(DeviceFaultError, match="operands of microbatch 0"):
+        worker.engine.execute_batch([tasks[task_index]])
 
 
 def test_audited_upload_is_kept_from_its_first_part_to_its_last():

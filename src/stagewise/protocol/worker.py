@@ -58,6 +58,11 @@ def get_digest(payload: Payload) -> bytes:
     return compute_digest(payload) if isinstance(payload, bytes) else payload.digest
 
 
+def compute_operand_digest(labels: bytes, *hand_off_digests: bytes) -> bytes:
+    """`hand_off_digests` are those of the input and, for a backward pass, the output gradient."""
+    return compute_digest(b"".join((*hand_off_digests, labels)))
+
+
 EMPTY_DIGEST = compute_digest(b"")
 
 
@@ -275,6 +280,8 @@ class Forward(Message, Generic[Operand], frozen=True):
     limits: bytes | None = b""
     """Of the features of a usual result, if they are known. See `detection.gross.limits`. With
     None, no result counts as gross: verifying it may be what made a peer late."""
+    operand_digests: list[bytes] = msgspec.field(default_factory=list)
+    """Empty, or that of each microbatch. The worker withholds the results of changed operands."""
 
     def get_hand_offs(self) -> list[Operand]:
         return self.inputs
@@ -291,6 +298,7 @@ class Backward(Message, Generic[Operand], frozen=True):
     output_gradients: list[Operand]
     result_format: ResultFormat = ResultFormat.PAYLOAD
     limits: bytes | None = b""
+    operand_digests: list[bytes] = msgspec.field(default_factory=list)
 
     def get_hand_offs(self) -> list[Operand]:
         return self.output_gradients

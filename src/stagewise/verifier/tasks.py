@@ -44,6 +44,7 @@ from stagewise.verifier.work_items import (
     WorkItem,
     collect_operands,
     group_by_worker,
+    list_operand_digests,
 )
 
 # Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
@@ -191,6 +192,7 @@ class StageTasks:
             self._select_result_format(work_items[0].link),
             self.oldest_attempt_number,
             self._select_limits(work_items, Direction.FORWARD),
+            list_operand_digests(work_items, Direction.FORWARD),
         )
         if self.codecs.layout.is_last:
             self._record_operands([work for work in work_items if not work.is_held_out])
@@ -204,6 +206,7 @@ class StageTasks:
             [work.output_gradient for work in work_items],
             self._select_result_format(work_items[0].link),
             self._select_limits(work_items, Direction.BACKWARD),
+            list_operand_digests(work_items, Direction.FORWARD, Direction.BACKWARD),
         )
         self._summed[work_items[0].link] += request.microbatches
         self._record_operands(work_items)

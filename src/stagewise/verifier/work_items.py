@@ -10,7 +10,7 @@ from stagewise.detection.worker_states import Origin
 from stagewise.protocol.payloads import Payload
 from stagewise.protocol.records import Hop
 from stagewise.protocol.trusted import Direction
-from stagewise.protocol.worker import Operands, UploadFormat, get_digest
+from stagewise.protocol.worker import Operands, UploadFormat, compute_operand_digest, get_digest
 from stagewise.verifier.scheduling.link import WorkerLink
 
 HOP_DIGEST_SIZE = 8
@@ -109,6 +109,14 @@ class WorkItem:
     is_held_out: bool = False
     may_have_late_reply: bool = False
     """A task of it was repeated. The votes on the repetition also decide the first reply."""
+    _hashed: dict[Direction, tuple[Payload, bytes]] = field(default_factory=dict, init=False)
+
+    def get_hand_off_digest(self, direction: Direction) -> bytes:
+        """Return that of the input or the output gradient. Each payload is hashed once."""
+        payload = self.input if direction is Direction.FORWARD else self.output_gradient
+        if direction not in self._hashed or self._hashed[direction][0] is not payload:
+            self._hashed[direction] = payload, get_digest(payload)
+        return self._hashed[direction][1]
 
     @property
     def output(self) -> Payload:
@@ -152,14 +160,21 @@ def collect_operands(work_items: Sequence[WorkItem]) -> Operands[Payload]:
     )
 
 
+def list_operand_digests(work_items: Sequence[WorkItem], *directions: Direction) -> list[bytes]:
+    return [
+        compute_operand_digest(work.labels, *map(work.get_hand_off_digest, directions))
+        for work in work_items
+    ]
+
+
 def describe_hops(work_items: Sequence[WorkItem]) -> list[Hop]:
     """Return the workers of each work item, and the digests of its payloads."""
     hops = []
     for work in work_items:
         digests = (
-            get_digest(work.input),
+            work.get_hand_off_digest(Direction.FORWARD),
             work.results[Direction.FORWARD].digest,
-            get_digest(work.output_gradient),
+            work.get_hand_off_digest(Direction.BACKWARD),
             work.results[Direction.BACKWARD].digest,
         )
         hops.append(Hop(work.worker_ids, *(digest[:HOP_DIGEST_SIZE] for digest in digests)))

@@ -18,8 +18,11 @@ from stagewise.protocol.worker import (
     TakeOver,
     Upload,
     WeightGradient,
+    compute_digest,
+    compute_operand_digest,
 )
 from stagewise.worker.costs import WEIGHT_GRADIENT_PASS_COUNT, PassCounter
+from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.repetition import Repetition
 from stagewise.worker.results import compute_input_gradients, compute_outputs, compute_upload
 from stagewise.worker.uploads import read_upload_part
@@ -39,6 +42,7 @@ class WorkerAttempt:
         self._codecs, self._counter = codecs, counter
         self._forward_operands: dict[int, tuple[bytes, bytes]] = {}
         self._output_gradients: dict[int, bytes] = {}
+        self._operand_digests: dict[int, bytes] = {}
         self._outputs: dict[int, bytes] = {}
         self._input_gradients: dict[int, bytes] = {}
         self._summed_keys: dict[int, None] = {}
@@ -53,6 +57,7 @@ class WorkerAttempt:
             for key, operands in zip(keys, _pair_operands(inputs, labels), strict=True):
                 self._forward_operands[key] = operands
                 self._output_gradients.pop(key, None)
+                self._operand_digests.pop(key, None)
             results = compute_outputs(self.executor, self._codecs, keys, inputs, labels)
         self._outputs.update(zip(keys, results, strict=True))
         return results
@@ -60,6 +65,8 @@ class WorkerAttempt:
     def run_backward(self, keys: list[int], output_gradients: list[bytes]) -> list[bytes]:
         self._counter.pass_count += BACKWARD_PASS_COUNT * len(keys)
         with self._replace_passes(keys):
+            for key in keys:
+                self._operand_digests.pop(key, None)
             results = compute_input_gradients(self.executor, self._codecs, keys, output_gradients)
             payloads = output_gradients or [b""] * len(keys)
             self._output_gradients.update(zip(keys, payloads, strict=True))
@@ -119,6 +126,17 @@ class WorkerAttempt:
             [self._forward_operands[key][1] for key in keys],
             [self._output_gradients[key] for key in keys] if has_backward else None,
         )
+
+    def verify_operands(self, task: Forward | Backward | Upload) -> None:
+        """Call it after the computation, which a repetition on changed operands would confirm."""
+        if not isinstance(task, Upload):
+            self._operand_digests.update(zip(task.microbatches, task.operand_digests, strict=False))
+        for key in filter(self._operand_digests.__contains__, task.microbatches):
+            stage_input, labels = self._forward_operands[key]
+            gradients = [] if isinstance(task, Forward) else [self._output_gradients[key]]
+            digest = compute_operand_digest(labels, *map(compute_digest, [stage_input, *gradients]))
+            if digest != self._operand_digests[key]:
+                raise DeviceFaultError(f"the operands of microbatch {key} differ from their digest")
 
     def get_results(self, keys: Sequence[int]) -> tuple[list[bytes], list[bytes]]:
         """Return the outputs and the input gradients."""

@@ -258,6 +258,8 @@ class Engine:
             self._verify_results([task], digests, is_gross=True)
         if self._strike_count:
             self._verify_results(tasks, list(map(compute_digest, results)))
+        for task in tasks:
+            self._get_attempt(task.attempt).verify_operands(task)
         remaining = iter(results)
         return [
             format_results(
@@ -290,6 +292,7 @@ class Engine:
         is_gross = self._is_upload_gross(request, upload)
         if is_gross or self._strike_count:
             self._verify_results([request], [digest], is_gross)
+        attempt.verify_operands(request)
         return attempt.start_upload(request, upload, digest)
 
     def _is_upload_gross(self, request: Upload, upload: Buffer) -> bool:
