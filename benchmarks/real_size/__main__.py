@@ -4,10 +4,11 @@
 
 A production coordinator and verifier run over TLS on loopback, with the verifier alone on its
 `--cores` if there are more. Its 30 workers replay results of the real sizes. All of them upload and
-receive the deltas, and four audit each share. The verifier computes every statistical check, and
-ignores its verdict. Replayed neighbours send the hand-offs and receive the second copy, and one
-stores its own updates and snapshots on the verifier. Links are unlimited, and each attempt's flow
-lasts as long as is needed for one step every `--step-seconds`. There is no validation.
+receive the deltas, and `verification.auditor_count` of them audit each share. The verifier computes
+every statistical check, and ignores its verdict. Replayed neighbours send the hand-offs and receive
+the second copy, and one stores its own updates and snapshots on the verifier. Links are unlimited,
+and each attempt's flow lasts as long as is needed for one step every `--step-seconds`. There is no
+validation.
 
 Needs about 40 GB of memory and 90 GB of free disk. Prints JSON lines: each step, the seconds in a
 step and the longest call of each part, and a summary.
