@@ -1,8 +1,8 @@
 """An asyncio transport on a `TlsSession`, whose first large frame gives it a thread.
 
 The event loop's own TLS transport costs about a second of the loop's time for each gigabyte.
-The thread moves a whole frame without the interpreter lock, and copies nothing in Python. A short
-frame costs less than waking a thread, so a connection starts on the event loop.
+The thread never takes the interpreter lock, and copies nothing in Python. A short frame costs less
+than waking a thread, so a connection starts on the event loop.
 See journal/tls-threads.md.
 """
 
@@ -12,28 +12,29 @@ import contextlib
 import socket
 import ssl
 import threading
-import time
 import weakref
 from collections import deque
+from itertools import islice
 
 from stagewise.transport.frame_protocol import FrameProtocol
 from stagewise.transport.tls_kernel import (
-    PROGRESS_SECONDS,
+    MAX_PENDING_WRITE_COUNT,
     RECORD_BYTES,
+    Command,
+    CommandChannel,
     TlsSession,
-    send_wake_signal,
 )
 
 _MIN_THREADED_BYTES = 128 * 1024
 _EMPTY = memoryview(bytearray())
-_wake_sockets = weakref.WeakKeyDictionary[threading.Thread, socket.socket]()
+_control_sockets = weakref.WeakKeyDictionary[threading.Thread, socket.socket]()
 
 
 @atexit.register
 def _stop_threads() -> None:
     """OpenSSL frees its global state at the exit of the process, so no thread may be in it."""
-    for thread, wake_socket in list(_wake_sockets.items()):
-        wake_socket.close()
+    for thread, control_socket in list(_control_sockets.items()):
+        control_socket.close()
         thread.join()
 
 
@@ -82,11 +83,13 @@ class _TlsTransport(asyncio.Transport):
         self._loop = asyncio.get_running_loop()
         self._queue = deque[memoryview]()
         self._enqueued_size = self._written_size = 0
-        self._buffer: memoryview | None = None
-        """For the thread to fill. None while the event loop has the previous one."""
-        self._is_buffer_lent = False
-        self._wake_socket: socket.socket | None = None
+        self._commanded_count = 0
+        """The leading items of `_queue` that the thread has."""
+        self._lent_buffers: list[memoryview] = []
+        """The one that the thread fills, if any."""
+        self._channel: CommandChannel | None = None
         """Set once the thread exists. The thread closes the session only after this is closed."""
+        self._is_flush_scheduled = False
         self._closed: asyncio.Future[OSError | None] = self._loop.create_future()
         self._task = self._loop.create_task(self._release_socket())
         self._loop.add_reader(session.descriptor, self._read_on_loop)
@@ -97,15 +100,11 @@ class _TlsTransport(asyncio.Transport):
             return
         self._enqueued_size += len(data)
         self._queue.append(memoryview(data))
-        was_idle = len(self._queue) == 1
-        if self._wake_socket is not None:
-            if was_idle:
-                send_wake_signal(self._wake_socket)
+        if self._channel is not None:
+            self._schedule_flush()
         elif len(data) >= _MIN_THREADED_BYTES:
             self._start_thread()
-            # A handler can write while the protocol still parses, and has no next buffer.
-            self._loop.call_soon(self._lend_buffer)
-        elif was_idle:
+        elif len(self._queue) == 1:
             self._write_on_loop()
             if self._queue and not self._closed.done():
                 self._loop.add_writer(self._session.descriptor, self._resume_writing)
@@ -128,29 +127,33 @@ class _TlsTransport(asyncio.Transport):
         try:
             error = await self._closed
         finally:
-            self._queue, self._buffer = deque(), None
-            if self._wake_socket is None:
+            self._queue, self._lent_buffers = deque(), []
+            if self._channel is None:
                 self._stop_polling()
                 self._session.socket.close()
-            else:
-                self._wake_socket.close()
+            elif (descriptor := self._channel.socket.fileno()) >= 0:
+                self._loop.remove_reader(descriptor)
+                self._channel.socket.close()
         self._protocol.connection_lost(error)
 
     def _stop_polling(self) -> None:
         self._loop.remove_reader(self._session.descriptor)
         self._loop.remove_writer(self._session.descriptor)
 
-    def _advance_queue(self, queue: deque[memoryview], size: int) -> None:
+    def _advance_queue(self, size: int) -> int:
+        """Return the number of items that are complete."""
+        queue, item_count = self._queue, len(self._queue)
         self._written_size += size
-        if size < len(queue[0]):
+        while queue and size >= len(queue[0]):
+            size -= len(queue.popleft())
+        if size:
             queue[0] = queue[0][size:]
-        else:
-            queue.popleft()
+        return item_count - len(queue)
 
     def _write_on_loop(self) -> None:
         queue, session = self._queue, self._session
         while queue and (size := session.transfer_records(queue[0], _EMPTY)[0]):
-            self._advance_queue(queue, size)
+            self._advance_queue(size)
         if session.has_ended:
             self._set_closed(session.error)
 
@@ -161,11 +164,10 @@ class _TlsTransport(asyncio.Transport):
 
     def _read_on_loop(self) -> None:
         session, protocol = self._session, self._protocol
-        while not self._closed.done() and self._wake_socket is None:
+        while not self._closed.done() and self._channel is None:
             buffer = protocol.get_buffer(RECORD_BYTES)
             if len(buffer) >= _MIN_THREADED_BYTES:
-                self._start_thread()
-                return self._lend_buffer()
+                return self._start_thread()
             is_in_frame = protocol.is_buffer_in_frame
             _, size = session.transfer_records(_EMPTY, buffer, is_in_frame)
             has_ended = session.has_ended  # A handler can pass the session to a thread.
@@ -177,49 +179,62 @@ class _TlsTransport(asyncio.Transport):
 
     def _start_thread(self) -> None:
         try:
-            sender, receiver = socket.socketpair()
-            thread = threading.Thread(None, self._run_thread, "tls", (receiver, self._queue))
+            own_socket, thread_socket = socket.socketpair()
+            buffers = self._queue, self._lent_buffers
+            thread = threading.Thread(None, self._run_thread, "tls", (thread_socket, buffers))
             thread.daemon = True
             thread.start()
         except (OSError, RuntimeError) as error:
             return self._set_closed(OSError(f"cannot start its thread: {error}"))
-        self._wake_socket = _wake_sockets[thread] = sender
+        self._channel, _control_sockets[thread] = CommandChannel(own_socket), own_socket
         self._stop_polling()
+        self._loop.add_reader(own_socket.fileno(), self._process_reports)
+        self._schedule_flush()
 
-    def _lend_buffer(self) -> None:
-        if not (self._is_buffer_lent or self._closed.done()):
-            assert self._wake_socket is not None
-            self._is_buffer_lent, self._buffer = True, self._protocol.get_buffer(RECORD_BYTES)
-            send_wake_signal(self._wake_socket)
+    def _schedule_flush(self) -> None:
+        """A handler can write while the protocol still parses, and has no next buffer."""
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._flush_commands)
 
-    def _accept_buffer(self, size: int) -> None:
-        self._is_buffer_lent = False
-        if not self._closed.done():
-            self._protocol.buffer_updated(size)
-            self._lend_buffer()
-
-    def _run_thread(self, wake_socket: socket.socket, queue: deque[memoryview]) -> None:
-        session = self._session
-        with session.socket, wake_socket, contextlib.suppress(RuntimeError):  # The loop has ended.
-            try:
-                self._transfer_bytes(wake_socket, queue)
-            finally:
-                self._loop.call_soon_threadsafe(self._set_closed, session.error)
-                while wake_socket.recv(RECORD_BYTES):  # The loop may still set socket options.
-                    pass
-
-    def _transfer_bytes(self, wake_socket: socket.socket, queue: deque[memoryview]) -> None:
-        size, report_time = 0, 0.0
-        while not (self._session.has_ended or self._closed.done()):
-            outgoing, incoming = queue[0] if queue else _EMPTY, (self._buffer or _EMPTY)[size:]
+    def _flush_commands(self) -> None:
+        self._is_flush_scheduled, channel = False, self._channel
+        if channel is None or self._closed.done():
+            return
+        for data in islice(self._queue, self._commanded_count, MAX_PENDING_WRITE_COUNT):
+            channel.add_command(Command.WRITE, data)
+            self._commanded_count += 1
+        if not self._lent_buffers:
+            self._lent_buffers.append(buffer := self._protocol.get_buffer(RECORD_BYTES))
             is_in_frame = self._protocol.is_buffer_in_frame
-            written_size, read_size = self._session.transfer_records(
-                outgoing, incoming, is_in_frame, wake_socket
-            )
-            if written_size:
-                self._advance_queue(queue, written_size)
-            size, now = size + read_size, time.monotonic()
-            if read_size and (read_size == len(incoming) or not is_in_frame or now > report_time):
-                self._buffer = None
-                self._loop.call_soon_threadsafe(self._accept_buffer, size)
-                size, report_time = 0, now + PROGRESS_SECONDS
+            channel.add_command(Command.READ_FRAME if is_in_frame else Command.READ_RECORDS, buffer)
+        if not channel.send_commands():
+            self._set_closed(OSError("cannot send commands to its thread"))
+
+    def _process_reports(self) -> bool:
+        """Return whether there were any."""
+        if self._channel is None or self._closed.done():
+            return False
+        for written_size, read_size in (reports := self._channel.receive_reports()):
+            self._commanded_count -= self._advance_queue(written_size)
+            if read_size:
+                self._lent_buffers.clear()
+                self._protocol.buffer_updated(read_size)
+        self._schedule_flush()  # It follows the callbacks of the replies, which may write.
+        return bool(reports)
+
+    def _handle_thread_end(self) -> None:
+        while self._process_reports():
+            pass
+        self._set_closed(self._session.error)
+
+    def _run_thread(self, control_socket: socket.socket, retained_buffers: object) -> None:
+        """The kernel has only the addresses of `retained_buffers`."""
+        # The errors mean that the loop has ended, or has closed its socket with unread reports.
+        with self._session.socket, control_socket, contextlib.suppress(RuntimeError, OSError):
+            try:
+                self._session.execute_commands(control_socket)
+            finally:
+                self._loop.call_soon_threadsafe(self._handle_thread_end)
+                while control_socket.recv(RECORD_BYTES):  # The loop may still set socket options.
+                    pass
