@@ -1,6 +1,7 @@
 import numpy as np
 import torch
 
+from stagewise.codecs.hand_off import view_hand_offs
 from stagewise.config import ModelConfig
 from stagewise.detection.hand_offs import sketch
 from stagewise.model.layout import create_layout
@@ -16,7 +17,8 @@ def test_large_tables_are_rounded_to_bfloat16(monkeypatch):
     np.testing.assert_array_equal(rounded.get_embeddings(tokens), expected)
     inputs = torch.randn(expected.shape).numpy()
     references = (
-        item.compute_label_references(inputs, inputs, tokens) for item in (rounded, exact)
+        item.compute_label_references(view_hand_offs(inputs), inputs, tokens)
+        for item in (rounded, exact)
     )
     for actual, expected in zip(*references, strict=True):
         assert 0 < np.linalg.norm(actual - expected) < 0.004 * np.linalg.norm(expected)

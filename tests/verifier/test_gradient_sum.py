@@ -5,7 +5,7 @@ import torch
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
-from stagewise.verifier.attempt import gradient_sum
+from stagewise.numerics import parallel
 from stagewise.verifier.attempt.gradient_sum import (
     compute_squared_norm,
     compute_upload_factors,
@@ -15,9 +15,10 @@ from stagewise.verifier.attempt.gradient_sum import (
 LAYOUT = create_layout(ModelConfig(hidden_size=72), 15)
 
 
-@pytest.mark.parametrize("tile_count", [1, 17, gradient_sum.TASK_TILE_COUNT])
-def test_sum_matches_the_decoded_uploads(monkeypatch, tile_count):
-    monkeypatch.setattr(gradient_sum, "TASK_TILE_COUNT", tile_count)
+@pytest.mark.parametrize("thread_count", [1, 2, 7])
+def test_sum_matches_the_decoded_uploads(monkeypatch, thread_count):
+    monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 0)
+    monkeypatch.setattr(parallel, "get_thread_count", lambda: thread_count)
     decoders, expected = [], torch.zeros(LAYOUT.parameter_count)
     factors = np.array([0.5, 1, 2, 0.25, 4], np.float32)
     for seed, name in enumerate(("int0.5", "int2", "int8", "bfloat16", "float32")):

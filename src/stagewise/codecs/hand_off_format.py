@@ -40,9 +40,9 @@ class RecordFormat:
         """Return the payload of the bytes of a `record`, whose padding is overwritten."""
         if not self.is_narrow:
             return record.tobytes()
-        payload, start = np.empty(self.payload_type.itemsize, np.uint8), self.header_size
-        payload[:start], record[start + self.level_count :] = record[:start], 0
-        narrow_levels(record[start:], payload[start:])
+        payload = np.empty(self.payload_type.itemsize, np.uint8)
+        record[self.header_size + self.level_count :] = 0
+        narrow_levels(record, self.header_size, payload)
         return payload.tobytes()
 
     def widen_payloads(self, payloads: np.ndarray) -> np.ndarray:
@@ -50,8 +50,6 @@ class RecordFormat:
         if not self.is_narrow:
             return payloads
         records = np.empty((len(payloads), self.record_type.itemsize), np.uint8)
-        start, seed = self.header_size, slice(4 * self.outlier_count, 8 * self.outlier_count)
-        records[:, :start] = payloads[:, :start]
-        for payload, record in zip(payloads, records, strict=True):
-            widen_levels(payload[start:], payload[seed], record[start:])
+        seed_range = 4 * self.outlier_count, 8 * self.outlier_count
+        widen_levels(payloads, *seed_range, self.header_size, records)
         return records

@@ -242,7 +242,7 @@ def encode_record(
     return True
 
 
-@compile_kernel(types.boolean(Payloads, types.intp, types.intp))
+@compile_kernel(types.boolean(Payloads, types.intp, types.intp), nogil=False)
 def are_outliers_ordered(payloads: np.ndarray, outlier_count: int, element_count: int) -> bool:
     """Return whether the outlier indices of each `int8` payload are ascending and in range."""
     is_ordered = True
@@ -399,7 +399,7 @@ def decode_batch(hand_offs: EncodedHandOffs, output: np.ndarray) -> None:
         decode_tile(hand_offs, index, 0, output[index])
 
 
-@compile_kernel(float32(Payload, Payload, float32))
+@compile_kernel(float32(Payload, Payload, float32), nogil=False)
 def find_max_magnitude(float32_data: np.ndarray, bfloat16_data: np.ndarray, factor: float) -> float:
     """Multiply the bfloat16 values by `factor` first. The result is NaN if any value is."""
     codes, maximum = bfloat16_data.view(np.uint16), np.uint16(0)

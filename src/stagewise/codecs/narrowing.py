@@ -18,7 +18,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from stagewise.codecs.rotation import draw_bytes
-from stagewise.jit import compile_kernel, create_input_type
+from stagewise.jit import compile_helper, compile_kernel, create_input_type
 
 LOW_MASK, HIGH_MASK = 0x03, 0xFC
 STORED_PLANE_COUNT = 3
@@ -86,9 +86,17 @@ def dither_quotients(quotients: np.ndarray, dither_offset: int, levels: np.ndarr
         levels[index] = floor - low_bits & HIGH_MASK | low_bits
 
 
-@compile_kernel(types.void(_Bytes, uint8[::1]))
-def narrow_levels(levels: np.ndarray, packed: np.ndarray) -> None:
-    """Write one row of `narrow_with_torch` to `packed`. `levels` includes the padding."""
+@compile_helper
+def _copy_bytes(source: np.ndarray, target: np.ndarray) -> None:
+    for index in range(len(source)):
+        target[index] = source[index]
+
+
+@compile_kernel(types.void(_Bytes, types.intp, uint8[::1]))
+def narrow_levels(record: np.ndarray, header_size: int, payload: np.ndarray) -> None:
+    """Write the header, and `narrow_with_torch` of the padded levels that follow it."""
+    _copy_bytes(record[:header_size], payload)
+    levels, packed = record[header_size:], payload[header_size:]
     size = len(packed) // STORED_PLANE_COUNT
     last_plane = levels[len(packed) :]
     for plane in range(STORED_PLANE_COUNT):
@@ -97,13 +105,12 @@ def narrow_levels(levels: np.ndarray, packed: np.ndarray) -> None:
             target[index] = source[index] & HIGH_MASK | last_plane[index] >> (shift & 7) & LOW_MASK
 
 
-@compile_kernel(types.void(_Bytes, _Bytes, uint8[::1]))
-def widen_levels(packed: np.ndarray, seed: np.ndarray, levels: np.ndarray) -> None:
+@compile_helper
+def _widen_row(packed: np.ndarray, seed: np.ndarray, levels: np.ndarray) -> None:
     """Write one row of `widen_with_torch` to `levels`, which includes the padding."""
     size = len(packed) // STORED_PLANE_COUNT
     second, third, last_plane = packed[size:], packed[2 * size :], levels[len(packed) :]
-    for index in range(len(packed)):
-        levels[index] = packed[index]
+    _copy_bytes(packed, levels)
     for index in range(size):
         low_bits = packed[index] & LOW_MASK | (second[index] & LOW_MASK) << 2
         last_plane[index] = low_bits << 2 | third[index] << 6
@@ -112,3 +119,14 @@ def widen_levels(packed: np.ndarray, seed: np.ndarray, levels: np.ndarray) -> No
         period = levels[start : start + DITHER_PERIOD]
         for index in range(len(period)):
             period[index] = period[index] & HIGH_MASK | dither[index] & LOW_MASK
+
+
+@compile_kernel(types.void(create_input_type(uint8, 2), *[types.intp] * 3, uint8[:, ::1]))
+def widen_levels(
+    payloads: np.ndarray, seed_start: int, seed_stop: int, header_size: int, records: np.ndarray
+) -> None:
+    """The inverse of `narrow_levels`, for each row. The header contains the dither's seed."""
+    for index in range(len(payloads)):
+        payload, record = payloads[index], records[index]
+        _copy_bytes(payload[:header_size], record)
+        _widen_row(payload[header_size:], payload[seed_start:seed_stop], record[header_size:])

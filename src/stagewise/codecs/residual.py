@@ -5,6 +5,7 @@ output's levels, and the difference has a short Huffman code. The same holds for
 The prediction has the same bits on every processor. See journal/residual-coding.md.
 """
 
+import functools
 from collections.abc import Sequence
 
 import numpy as np
@@ -12,7 +13,7 @@ import zstandard
 
 from stagewise.codecs.errors import CodecError, check_payload_size
 from stagewise.codecs.hand_off import HandOffCodec
-from stagewise.codecs.hand_off_kernels import add_predicted_levels
+from stagewise.codecs.hand_off_kernels import EncodedHandOffs, add_predicted_levels
 
 COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters(
     strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7, write_checksum=1
@@ -80,7 +81,11 @@ class ResidualCodec:
         return self._format.narrow_record(record)
 
     def _add_prediction(self, record: np.ndarray, reference: bytes, sign: int) -> np.ndarray:
-        operand = reference if self._has_operands else bytes(self._codec.payload_size)
+        operand = self._codec.view_payloads([reference]) if self._has_operands else self._zeros
         fields = self._format.view_fields(result := record.copy())
-        add_predicted_levels(self._codec.view_payloads([operand]), sign, *fields)
+        add_predicted_levels(operand, sign, *fields)
         return result
+
+    @functools.cached_property
+    def _zeros(self) -> EncodedHandOffs:
+        return self._codec.view_payloads([bytes(self._codec.payload_size)])

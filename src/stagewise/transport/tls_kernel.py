@@ -42,7 +42,8 @@ MAX_PENDING_WRITE_COUNT = 64
 _WRITE_BYTES = 256 * 1024
 _WANT_READ, _WANT_WRITE = int(ssl.SSL_ERROR_WANT_READ), int(ssl.SSL_ERROR_WANT_WRITE)
 _SYSTEM_ERROR = int(ssl.SSL_ERROR_SYSCALL)
-_CRYPTO_EX_INDEX_SSL, _SSL_CTRL_CLEAR_MODE, _SSL_MODE_AUTO_RETRY = 0, 78, 4
+_CRYPTO_EX_INDEX_SSL, _SSL_CTRL_CLEAR_MODE = 0, 78
+_SSL_MODE_AUTO_RETRY, _SSL_MODE_RELEASE_BUFFERS = 4, 16
 # A failure is one of these, or an `errno`.
 _END_OF_STREAM, _BLOCKED_HANDSHAKE = -1, -2
 _OPTION_VALUES = np.array([0, 1], np.intc)
@@ -279,6 +280,8 @@ class TlsSession:
     def execute_commands(self, control_socket: socket.socket) -> None:
         """Block until the session ends, which it also does with the stream of `control_socket`."""
         if self._is_usable():
+            # Otherwise each record takes the lock of `malloc`, for which the event loop then waits.
+            _control_session(self._address, _SSL_CTRL_CLEAR_MODE, _SSL_MODE_RELEASE_BUFFERS, None)
             arguments = self._address, self.descriptor, control_socket.fileno()
             self._record_failure(_execute_commands(*arguments))
 

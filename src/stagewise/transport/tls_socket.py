@@ -9,6 +9,7 @@ See journal/tls-threads.md.
 import asyncio
 import atexit
 import contextlib
+import os
 import socket
 import ssl
 import threading
@@ -230,6 +231,9 @@ class _TlsTransport(asyncio.Transport):
 
     def _run_thread(self, control_socket: socket.socket, retained_buffers: object) -> None:
         """The kernel has only the addresses of `retained_buffers`."""
+        # A woken thread would otherwise preempt the event loop, which holds the interpreter lock.
+        with contextlib.suppress(OSError):
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         # The errors mean that the loop has ended, or has closed its socket with unread reports.
         with self._session.socket, control_socket, contextlib.suppress(RuntimeError, OSError):
             try:

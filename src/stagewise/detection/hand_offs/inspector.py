@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 from torch import Tensor
 
-from stagewise.codecs.hand_off import HandOffCodec, HandOffs, decode_hand_offs, view_hand_offs
+from stagewise.codecs.hand_off import HandOffCodec, HandOffs, view_hand_offs
+from stagewise.codecs.hand_off_kernels import EncodedHandOffs
 from stagewise.detection.hand_offs.baseline import (
     Baseline,
     Moments,
@@ -119,8 +120,8 @@ class Inspector:
         elif labels is None:
             raise ValueError("labels are required at the last stage")
         else:
-            losses, full_inputs = np.asarray(outputs), decode_hand_offs(references)
-            self._observe_losses(observations, full_inputs, sketches, losses, labels.numpy())
+            losses = np.asarray(outputs)
+            self._observe_losses(observations, references, sketches, losses, labels.numpy())
         return observations
 
     @np.errstate(all="ignore")
@@ -260,7 +261,7 @@ class Inspector:
     def _observe_losses(
         self,
         observations: list[Observation],
-        inputs: np.ndarray,
+        inputs: EncodedHandOffs,
         input_sketches: np.ndarray,
         losses: np.ndarray,
         labels: np.ndarray,

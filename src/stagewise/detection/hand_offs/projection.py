@@ -85,7 +85,7 @@ def orthonormalize_bytes(entries: np.ndarray) -> Projection:
 
 
 @compile_kernel()
-def _project_floats(values: np.ndarray, panels: np.ndarray, rows: np.ndarray) -> None:
+def project_floats(values: np.ndarray, panels: np.ndarray, rows: np.ndarray) -> None:
     """Add the projection of float32 or bfloat16 `values` [tokens, hidden] to `rows`."""
     token_count, hidden_size = values.shape
     buffer = allocate_padded(FLOAT_TILE_TOKEN_COUNT, FLOAT_TILE_DEPTH + LANE_COUNT)
@@ -153,10 +153,10 @@ def project_tokens(hand_offs: EncodedHandOffs, projection: Projection) -> np.nda
     for index in range(len(payloads)):
         if value_size == 4:
             floats = payloads[index].view(np.float32).reshape(token_count, hidden_size)
-            _project_floats(floats, projection.panels, rows[index])
+            project_floats(floats, projection.panels, rows[index])
         elif value_size == 2:
             codes = payloads[index].view(np.uint16).reshape(token_count, hidden_size)
-            _project_floats(codes, projection.panels, rows[index])
+            project_floats(codes, projection.panels, rows[index])
         else:
             tile = np.zeros((LEVEL_TILE_TOKEN_COUNT, hidden_size + ROW_PADDING), np.int16)
             for start in range(0, token_count, len(tile)):

@@ -13,22 +13,29 @@ import blake3
 import msgspec
 import numpy as np
 import torch
+from numba import float32, intp, types, uint16
 from torch import Tensor
 
-from stagewise.codecs.hand_off import decode_hand_offs, view_hand_offs
-from stagewise.codecs.hand_off_kernels import EncodedHandOffs
+from stagewise.codecs.hand_off import decode_hand_offs
+from stagewise.codecs.hand_off_kernels import Encoded, EncodedHandOffs, decode_tile
+from stagewise.detection.hand_offs.linear_algebra import VECTOR_MATH, sum_squares
 from stagewise.detection.hand_offs.projection import (
+    FLOAT_TILE_TOKEN_COUNT,
     WIDTH,
     Projection,
     orthonormalize_bytes,
+    project_floats,
     project_tokens,
 )
+from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
 from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME
 from stagewise.numerics.buffers import allocate_floats
+from stagewise.numerics.vectors import LANE_COUNT, load_vector, store_vector
 
 MIN_BFLOAT16_TABLE_BYTES = 256 << 20
 """Each open attempt has a copy. The rounding error is a quarter of an `int8` hand-off's."""
+_NO_PANELS = np.empty((0, 0, 0), np.float32)
 
 
 @functools.lru_cache(maxsize=16)
@@ -55,6 +62,54 @@ def _gather_rows(table: np.ndarray, indices: np.ndarray) -> np.ndarray:
     if table.dtype == np.float32:
         return table[indices]
     return np.left_shift(table[indices], 16, dtype=np.uint32).view(np.float32)
+
+
+@compile_kernel(
+    *(
+        types.void(
+            *(Encoded, intp[:, ::1], table_type[:, ::1], float32[::1], float32[::1]),
+            *[float32[:, :, ::1]] * 3,
+        )
+        for table_type in (float32, uint16)
+    ),
+    fastmath=VECTOR_MATH,
+)
+def _measure_label_rows(
+    inputs: EncodedHandOffs,
+    labels: np.ndarray,
+    head: np.ndarray,
+    mean_row: np.ndarray,
+    gains: np.ndarray,
+    panels: np.ndarray,
+    products: np.ndarray,
+    sketches: np.ndarray,
+) -> None:
+    """A label's row is that of `head`, minus `mean_row`, times `gains`.
+
+    `products` gets each input's product with itself and with that row. `sketches` must be zeros,
+    and gets the rows' projection, or without `panels` the rows.
+    """
+    hidden_size = inputs.hidden_size
+    input_tile = np.empty((FLOAT_TILE_TOKEN_COUNT, hidden_size), np.float32)
+    row_tile = np.empty_like(input_tile)
+    for index in range(len(labels)):
+        for start in range(0, inputs.token_count, len(input_tile)):
+            output = sketches[index, start : start + len(input_tile)]
+            rows = row_tile[: len(output)] if len(panels) else output
+            decode_tile(inputs, index, start, input_tile[: len(output)])
+            for token in range(len(output)):
+                label, row, value = labels[index, start + token], rows[token], input_tile[token]
+                for column in range(0, hidden_size, LANE_COUNT):
+                    vector = load_vector(head, label, column, hidden_size - column)
+                    store_vector(rows, token, column, hidden_size - column, vector)
+                product = np.float32(0)
+                for column in range(hidden_size):
+                    row[column] = (row[column] - mean_row[column]) * gains[column]
+                    product += value[column] * row[column]
+                products[0, index, start + token] = sum_squares(value)
+                products[1, index, start + token] = product
+            if len(panels):
+                project_floats(rows, panels, output)
 
 
 class Tables(msgspec.Struct, array_like=True):
@@ -113,21 +168,33 @@ class Sketcher:
         return logits
 
     def compute_label_references(
-        self, inputs: np.ndarray, input_sketches: np.ndarray, labels: np.ndarray
+        self, inputs: EncodedHandOffs, input_sketches: np.ndarray, labels: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray]:
         """Return the alignment [batch, tokens] of each input with its label's row of the head.
 
         Also return the sketch of the gradient of the negated mean alignment. The loss falls as the
         alignment rises, and the input gradient is near that sketch times `1 - exp(-loss)`.
         """
-        _, token_count, hidden_size = inputs.shape
-        label_rows = _gather_rows(self.tables.head, labels)
-        label_rows -= self.tables.mean_head_row
-        label_rows *= self.tables.final_gain
-        mean_squares = np.vecdot(inputs, inputs) / hidden_size + self._model.norm_epsilon
-        inverse_rms = mean_squares**-0.5
-        alignments = np.vecdot(label_rows, inputs) * inverse_rms
+        token_count, hidden_size, tables = inputs.token_count, inputs.hidden_size, self.tables
+        if labels.shape != (shape := (len(inputs.payloads), token_count)):
+            raise ValueError(f"labels have shape {labels.shape}, expected {shape}")
+        if labels.min() < 0 or labels.max() >= len(tables.head):  # The kernel checks no bounds.
+            raise ValueError(f"a label is outside the vocabulary of {len(tables.head)} tokens")
+        products = np.empty((2, *shape), np.float32)
+        label_sketches = np.zeros(input_sketches.shape, np.float32)
+        _measure_label_rows(
+            inputs,
+            np.ascontiguousarray(labels, np.intp),
+            tables.head,
+            tables.mean_head_row,
+            tables.final_gain,
+            _NO_PANELS if self._projection is None else self._projection.panels,
+            products,
+            label_sketches,
+        )
+        inverse_rms = (products[0] / hidden_size + self._model.norm_epsilon) ** -0.5
+        alignments = products[1] * inverse_rms
         gradients = input_sketches * (alignments * inverse_rms / hidden_size)[..., None]
-        gradients -= self.project_rows(view_hand_offs(label_rows))
+        gradients -= label_sketches
         gradients *= (inverse_rms / token_count)[..., None]
         return alignments, gradients

@@ -21,6 +21,7 @@ _SMALL_CONSTANTS = {
     "storage.blobs.BACKGROUND_BYTES_PER_SECOND": 500_000,
     "verifier.durability.SNAPSHOT_LIFETIME_ATTEMPTS": 2,
     "verifier.attempt.inspection.INSPECTION_BATCH_ELEMENTS": 1024,
+    "verifier.attempt.inspection.MIN_INSPECTION_BATCH_SIZE": 1,
     "verifier.node.SCRUB_SECONDS": 5.0,
     "verifier.scheduling.replica_feed.CHUNK_SIZE": 8192,
 }

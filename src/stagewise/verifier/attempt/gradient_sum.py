@@ -23,12 +23,10 @@ from stagewise.exact.cpu.matrices import allocate_padded, slice_rows, view_array
 from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
-from stagewise.numerics.parallel import get_task_thread_count, map_row_ranges, map_tasks
+from stagewise.numerics.parallel import map_index_ranges, map_row_ranges
 
 GROUP_TILE_COUNT = 16
 """The tiles to which all uploads are added before the next ones. They stay in the L2 cache."""
-TASK_TILE_COUNT = 1024
-"""Each task must regain the interpreter lock, for which the sockets' threads compete."""
 _UPLOADS_TYPE = types.ListType(OPERANDS_TYPE)
 
 
@@ -113,22 +111,19 @@ def sum_uploads(
     """`addend` is an earlier sum and its factor. The result overwrites it."""
     total, sum_factor = addend or (allocate_floats(layout.parameter_count), 0.0)
     size = select_gradient_block_size(layout)
-    values, stride = total.numpy(), TASK_TILE_COUNT * TILE_BLOCK_COUNT * size
+    values, tile_size = total.numpy(), TILE_BLOCK_COUNT * size
     spans, component_size = list_spans(layout)
     components = spans, np.zeros((len(decoders), component_size), np.float32)
     for row, decoder in zip(components[1], decoders, strict=True):
         row[: decoder.components[1].size] = decoder.components[1].ravel()  # Floats have none.
 
-    def sum_range(start: int) -> None:
+    def sum_range(start: int, stop: int) -> None:
         uploads = _create_upload_list()  # Threads would contend for shared reference counts.
         for decoder in decoders:
             _append_upload(uploads, decoder.operands)
-        sums = values[start : start + stride]
-        _sum_tiles(uploads, components, factors, size, start, sums, sum_factor)
+        _sum_tiles(uploads, components, factors, size, start, values[start:stop], sum_factor)
 
-    starts = [(start,) for start in range(0, len(values), stride)]
-    value_count = (len(decoders) + bool(addend)) * layout.parameter_count
-    map_tasks(sum_range, starts, get_task_thread_count(value_count))
+    map_index_ranges(sum_range, len(values), len(decoders) + bool(addend), tile_size)
     return total
 
 

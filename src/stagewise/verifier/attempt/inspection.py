@@ -35,6 +35,8 @@ stage, and a larger activation the statistics of the next."""
 # Results are inspected in batches of about this many values, one thread for each. A smaller batch
 # costs more interpreter time for each result, and a larger one delays the event loop.
 INSPECTION_BATCH_ELEMENTS = 2**17
+MIN_INSPECTION_BATCH_SIZE = 4
+"""Each batch takes the interpreter lock about 30 times. See journal/interpreter-lock.md."""
 # The checks of a larger stage copy their tables in a thread, while the first tasks are running.
 MAX_INLINE_COPY_PARAMETERS = 2**20
 MAX_FULLY_CHECKED_WORKER_COUNT = 5
@@ -69,7 +71,7 @@ class Inspection:
         self._has_passed_upload = False
         self.escalation = Escalation[UploadClaim](tasks.pool.detector.state, tasks.attempt.number)
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
-        self.batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
+        self.batch_size = max(MIN_INSPECTION_BATCH_SIZE, INSPECTION_BATCH_ELEMENTS // element_count)
 
     async def map_batches(
         self, function: Callable[[list[WorkItem]], list[Value]], work_items: list[WorkItem]
