@@ -1,14 +1,16 @@
 """Measure one verifier of the `7b` preset under the whole load of its stage.
 
-    python -m benchmarks.real_size [--stage first] [--transfer joins] [--set KEY=VALUE]
+    python -m benchmarks.real_size [--stage first] [--links] [--transfer joins] [--set KEY=VALUE]
 
 A production coordinator and verifier run over TLS on loopback, with the verifier alone on its
 `--cores` if there are more. Its 30 workers replay results of the real sizes. All of them upload and
 receive the deltas, and `verification.auditor_count` of them audit each share. The verifier computes
 every statistical check, and ignores its verdict. Replayed neighbours send the hand-offs and receive
-the second copy, and one stores its own updates and snapshots on the verifier. Links are unlimited,
-and each attempt's flow lasts as long as is needed for one step every `--step-seconds`. There is no
-validation.
+the second copy, and one stores its own updates and snapshots on the verifier. Each attempt's flow
+lasts as long as is needed for one step every `--step-seconds`. There is no validation.
+
+Links are unlimited, and uploads are `int2`. With `--links`, the workers have the links and the
+devices that `stagewise plan` assumes, the codec is `auto`, and the summary has the planned step.
 
 Needs about 40 GB of memory and 90 GB of free disk. Prints JSON lines: each step, the seconds in a
 step and the longest call of each part, and a summary.
@@ -27,9 +29,11 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.real_size.links import plan_step
 from benchmarks.real_size.timers import read_traffic, summarize_durations
 from stagewise.config import MAX_STEPS_IN_FLIGHT
 from stagewise.deployment.control import start_run
+from stagewise.deployment.planning.plan import DEFAULT_TFLOPS
 from stagewise.deployment.planning.requirements import estimate_requirements
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
@@ -38,12 +42,19 @@ from stagewise.storage.ledger_state import LedgerState
 
 STAGES = {"first": (0, 2), "middle": (1, 3), "last": (1, 2)}
 """The index of the measured stage, and `model.stage_count`."""
-COUNTER_NAMES = ("cpu_seconds", "event_loop_seconds", "sent_mb", "received_mb", "audited_count")
+COUNTER_NAMES = (
+    *("cpu_seconds", "event_loop_seconds", "event_loop_runnable_seconds", "replayed_cpu_seconds"),
+    *("sent_mb", "received_mb", "audited_count"),
+)
 SETTINGS = (
     *("scheduling.min_workers_per_stage=30", "scheduling.participation=1"),
     *("compression.weight_gradient=int2", "storage.snapshot_interval_steps=10"),
     *("storage.checkpoint_count=0", "training.overlap_ramp_steps=0", "monitoring.dashboard=false"),
     "training.validation_sample_count=0",
+)
+LINK_SETTINGS = (
+    *("local.emulate_links=true", f"local.worker_gflops={1000 * DEFAULT_TFLOPS}"),
+    *("local.verifier_mbit=1e6", "compression.weight_gradient=auto"),
 )
 
 
@@ -58,7 +69,8 @@ def start_nodes(
     # The last measured steps must overlap later ones.
     step_count = options.steps + MAX_STEPS_IN_FLIGHT
     shape = f"model.stage_count={stage_count}", f"model.layer_count={2 * stage_count}"
-    settings = (*SETTINGS, *shape, f"training.step_count={step_count}", *options.set)
+    settings = (*SETTINGS, *LINK_SETTINGS * options.links, *shape)
+    settings += (f"training.step_count={step_count}", *options.set)
     command = [sys.executable, "-m", "stagewise", "init", directory, "--preset=7b"]
     command += [f"--coordinator={coordinator}", f"--verifier={','.join(verifiers)}"]
     subprocess.run(
@@ -93,11 +105,19 @@ def read_peak_memory(process_id: int) -> int:
     return 1024 * int(status.partition("VmHWM:")[2].split()[0])
 
 
-def read_counters(directory: Path, verifier: psutil.Process, state: LedgerState) -> dict:
+def read_counters(directory: Path, processes: dict, state: LedgerState) -> dict:
+    """`event_loop_runnable_seconds` is the time for which the event loop has waited for a core."""
+    verifier = psutil.Process(processes["verifier"].pid)
+    cpu_seconds = {
+        key: sum(psutil.Process(item.pid).cpu_times()[:2]) for key, item in processes.items()
+    }
+    scheduler_counters = Path(f"/proc/{verifier.pid}/schedstat").read_text().split()
     sent_bytes, received_bytes = read_traffic(directory)
     thread_seconds = {key: sum(times) for key, *times in verifier.threads()}
     return {
-        "cpu_seconds": sum(verifier.cpu_times()[:2]),
+        "cpu_seconds": cpu_seconds.pop("verifier"),
+        "replayed_cpu_seconds": sum(cpu_seconds.values()),
+        "event_loop_runnable_seconds": int(scheduler_counters[1]) / 1e9,
         "event_loop_seconds": thread_seconds[verifier.pid],
         "sent_mb": sent_bytes / 1e6,
         "received_mb": received_bytes / 1e6,
@@ -109,7 +129,7 @@ def observe_steps(
     run_directory: RunDirectory, processes: dict, stage_index: int, step_count: int
 ) -> list[dict]:
     """Return the measurements of every step."""
-    name, verifier = f"verifier-{stage_index}", psutil.Process(processes["verifier"].pid)
+    name, verifier = f"verifier-{stage_index}", processes["verifier"]
     directory = run_directory.get_bundle(name).get_node_directory(name)
     steps, peak_disk_bytes, has_transfer = [], 0, False
     last_time, last_counters = time.time(), dict.fromkeys(COUNTER_NAMES, 0)
@@ -123,7 +143,7 @@ def observe_steps(
         if state and state.refusal_count > step_count:
             sys.exit(f"{state.refusal_count} attempts were refused")
         for summary in state.recent_steps[len(steps) :] if state else ():
-            counters = read_counters(run_directory.path, verifier, state)
+            counters = read_counters(run_directory.path, processes, state)
             steps.append(
                 {
                     "step": summary.step,
@@ -150,11 +170,14 @@ def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
         step["seconds"] for step in steps if not step["has_transfer"]
     )
     transfer_times = [step["seconds"] for step in steps if step["has_transfer"]] or [0]
-    estimate = estimate_requirements(run_directory.read_config(), 30)["verifier"]
+    config = run_directory.read_config()
+    estimate = estimate_requirements(config, 30)["verifier"]
     return {
         "step_seconds": [step["seconds"] for step in steps],
         "transfer_steps": [index for index, step in enumerate(steps) if step["has_transfer"]],
         "median_seconds": round(median_seconds, 2),
+        "mean_seconds": round(statistics.mean(step["seconds"] for step in steps), 2),
+        **(plan_step(config) if config.local.emulate_links else {}),
         "median_transfer_ratio": round(statistics.median(transfer_times) / median_seconds, 2),
         "max_transfer_ratio": round(max(transfer_times) / median_seconds, 2),
         **{
@@ -175,6 +198,7 @@ def create_parser(description: str, stages: list[str], step_count: int) -> argpa
     parser.add_argument("--stage", choices=stages, default=stages[-1])
     parser.add_argument("--steps", type=int, default=step_count)
     parser.add_argument("--step-seconds", type=float, default=0.0)
+    parser.add_argument("--links", action="store_true")
     parser.add_argument("--cores", type=int, default=16)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     return parser

@@ -7,6 +7,7 @@ from collections import defaultdict
 
 import numpy as np
 
+from benchmarks.real_size.links import compute_omitted_path_seconds
 from benchmarks.real_size.workers import create_hand_offs
 from stagewise.codecs.stage import StageCodecs
 from stagewise.model.layout import create_layout
@@ -44,6 +45,7 @@ class ReplayedStage:
         self._mark_transfer, self._mirror, self._blobs = mark_transfer, mirror, blobs
         self._stage_index, self._config = stage_index, config
         self._step_seconds, self._flow_end_time = step_seconds, 0.0
+        self._path_seconds = compute_omitted_path_seconds(config) / (config.model.stage_count - 1)
         codecs = StageCodecs(create_layout(config.model, stage_index), config.compression)
         self._payloads = create_hand_offs(codecs)
         self._digests = [compute_digest(payload)[:HOP_DIGEST_SIZE] for payload in self._payloads]
@@ -97,10 +99,13 @@ class ReplayedStage:
         loop = asyncio.get_running_loop()
         end_time = self._flow_end_time = max(loop.time(), self._flow_end_time + self._step_seconds)
         if self._stage_index == 0:
+            await asyncio.sleep(self._path_seconds / 2)
             await self._send_hand_offs(plan, Direction.FORWARD, send)
             received = await self._receive_hand_offs(plan, Direction.BACKWARD)
+            await asyncio.sleep(self._path_seconds / 2)
         else:
             received = await self._receive_hand_offs(plan, Direction.FORWARD)
+            await asyncio.sleep(self._path_seconds)
             await self._send_hand_offs(plan, Direction.BACKWARD, send)
         await asyncio.sleep(end_time - loop.time())
         hops = {}

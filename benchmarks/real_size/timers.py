@@ -12,6 +12,7 @@ from stagewise.codecs.replica import ReplicaCodec
 from stagewise.storage.blobs import BlobStore
 from stagewise.training import state
 from stagewise.training.moments import Moments
+from stagewise.transport import disk
 from stagewise.transport.traffic import COUNTER_LAYOUT, PROCESS_TRAFFIC
 from stagewise.verifier import stage, tasks
 from stagewise.verifier.attempt import flow, inspection, running_sum
@@ -45,6 +46,8 @@ PARTS = {
     "baselines": (stage.Stage, "_update_detector"),
     "store": (StageStorage, "store_step"),
     "log_write": (BlobStore, "_write_blobs"),
+    "file_writes": (disk.SystemDisk, "_write_files"),
+    "stream_writes": (disk, "_append_chunk"),
     "log_copy": (BlobStore, "_send_to_backup"),
     "prepare": (stage.Stage, "prepare_step"),
 }

@@ -7,11 +7,13 @@ import asyncio
 import functools
 import math
 import zlib
+from collections.abc import Awaitable
 from typing import NamedTuple
 
 import numpy as np
 import torch
 
+from benchmarks.real_size.links import WorkerTiming
 from stagewise.codecs.stage import StageCodecs
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.model.layout import create_layout
@@ -128,21 +130,27 @@ class Replies:
         return payload.data, compute_digest(payload.data)
 
 
-async def run_worker(joiner: Joiner, replies: Replies, downloads_weights: bool) -> None:
+async def run_worker(
+    joiner: Joiner, replies: Replies, timing: WorkerTiming | None, downloads_weights: bool
+) -> None:
     """Unless it `downloads_weights`, the worker rejoins and declares the replica as its own."""
     replica_hashes: list[str] = []
 
-    def handle_request(request: Message) -> Message | None:
+    def handle_request(request: Message) -> Message | Awaitable[Message | None] | None:
         if isinstance(request, messages.WeightsChunk) and not downloads_weights:
             replica_hashes[:] = [request.replica_hash]
             connection.close("the worker has these weights")
-        return replies.create_reply(request)
+        reply = replies.create_reply(request)
+        return reply if timing is None else timing.delay_reply(request, reply)
 
     while True:
         connection, _ = await joiner.join_owner(None)
         connection.handler = handle_request
         try:
             await connection.call(messages.Ready(replica_hashes, None, 0), Done)
+            if timing is not None:
+                connection.set_pacing_rate(timing.uplink)
+                connection.notify(messages.DeviceSpeed(timing.pass_seconds))
         except (ConnectionError, RequestError):
             connection.close("the stage is not loaded")
         await connection.closed
@@ -156,14 +164,19 @@ async def run_workers(run_directory: RunDirectory, stage_index: int, process_ind
     host = create_host(run_directory.path, authority.certificate, frame_size=frame_size)
     replies = Replies(codecs)
 
-    def create_joiner(stage_index: int, name: str) -> Joiner:
+    def create_joiner(stage_index: int, name: str, download_rate: float = math.inf) -> Joiner:
         invitation = create_invitation(authority, config.cluster, stage_index, name)
-        return Joiner(host, invitation, WorkerKey.generate(), name, math.inf, {})
+        return Joiner(host, invitation, WorkerKey.generate(), name, download_rate, {})
 
     if process_index == 0:  # A neighbour's commits must name an enrolled worker.
         for index in set(range(config.model.stage_count)) - {stage_index}:
             await create_joiner(index, f"neighbour-{index}").join_owner(None)
     async with asyncio.TaskGroup() as group:
         for index in range(WORKERS_PER_PROCESS):
-            joiner = create_joiner(stage_index, f"worker-{process_index}-{index}")
-            group.create_task(run_worker(joiner, replies, index == process_index == 0))
+            worker_index, timing = process_index * WORKERS_PER_PROCESS + index, None
+            if config.local.emulate_links:
+                timing = WorkerTiming(config, codecs.layout, worker_index)
+            rate = timing.downlink if timing else math.inf
+            joiner = create_joiner(stage_index, f"worker-{worker_index}", rate)
+            # On a home link, the download would take most of the run.
+            group.create_task(run_worker(joiner, replies, timing, not (worker_index or timing)))

@@ -165,6 +165,32 @@ def test_only_a_trusted_peer_is_read_ahead_and_its_frames_keep_their_content(mon
     assert peer_names == {"verifier-0", *["operator"] * (identity is OPERATOR)}
 
 
+def test_threads_run_no_python_code_for_a_frame():
+    def record_call(frame, event, argument):
+        if threading.current_thread().name == "tls":
+            calls.append(frame.f_code.co_name)
+
+    async def run_test(server):
+        connection, generator = await server.connect(OPERATOR), random.Random(0)
+        await connection.call(Tensors([PAYLOAD]), Tensors)
+        calls.clear()
+        # More writes than a thread can hold.
+        messages = [
+            create_message(generator) for _ in range(3 * tls_kernel.MAX_PENDING_WRITE_COUNT)
+        ]
+        assert await asyncio.gather(*(connection.call(x, Tensors) for x in messages)) == messages
+        assert not calls and not connection.queued_byte_count
+        connection.close("the test has ended")
+
+    calls = []
+    threading.setprofile(record_call)
+    try:
+        run_without_leaks(run_test)
+    finally:
+        threading.setprofile(None)
+    assert calls  # Those of the threads' ends.
+
+
 def test_signals_do_not_interrupt_a_transfer():
     async def run_test(server):
         connection, message = await server.connect(OPERATOR), Tensors([PAYLOAD])

@@ -65,6 +65,8 @@ class Roofline(NamedTuple):
     busy_seconds: dict[str, float]
     latency_seconds: float
     """The duration of an attempt that competes with no other."""
+    path_seconds: float
+    """Of that, the time of one microbatch's tasks in all stages."""
     traffic: dict[str, Traffic]
     """By role: the busiest trusted node, and the mean worker of the busiest stage."""
 
@@ -194,7 +196,7 @@ def compute_roofline(config: RunConfig, scenario: Scenario, seed: int) -> Roofli
     latency = path_seconds + max(busy.values()) + prepare_seconds
     token_count = config.training.microbatch_count * config.model.sequence_length
     traffic = {"coordinator": Traffic(2 * TOKEN_BYTES * token_count, 0), **traffic}
-    return Roofline(busy | {"optimizer": prepare_seconds}, latency, traffic)
+    return Roofline(busy | {"optimizer": prepare_seconds}, latency, path_seconds, traffic)
 
 
 def _add_traffic(parts: Sequence[Traffic]) -> Traffic:
