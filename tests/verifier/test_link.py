@@ -231,7 +231,7 @@ def test_upload_is_fetched_at_the_rate_that_hand_offs_leave_and_within_a_window(
 def test_audits_follow_the_device_while_the_uplink_is_busy():
     async def check_requests():
         link = RecordedLink()
-        link.timing._typical.pass_seconds = 1 / 3
+        link.timing._typical.pass_seconds, link.last_admitted_attempt = 1 / 3, 1
         link.send_request(Done(), Done, RequestCost(RequestKind.TRANSFER, reply_size=10**12))
         link.send_bulk(FETCHES, Queue.AUDITS, RequestCost(RequestKind.AUDIT))
         assert await count_sent_requests(link, [0.5, 1.5, 2.5]) == [2, 3, 4]

@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import random
 import weakref
 from types import SimpleNamespace
 from unittest import mock
@@ -14,7 +13,6 @@ from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.worker import Forward, WeightsChunk
 from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES, estimate_stage_sizes
 from stagewise.testing.simulator.loop import run_in_virtual_time
-from stagewise.verifier.attempt import share_check
 from stagewise.verifier.scheduling import replica_feed
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 from stagewise.worker.session import Session
@@ -65,32 +63,6 @@ def test_audit_behind_a_slow_transfer_has_its_own_deadline():
 
     pool = create_pool(is_selected=False)
     assert run_in_virtual_time(measure_audit_wait()) < 10
-
-
-@mark_open_bug("the fetch from an auditor has no bound on its time")
-def test_withheld_upload_is_not_fetched_from_a_slow_auditor(monkeypatch):
-    """Worker 1 has failed to send its upload. Its auditor needs days, and eight peers minutes."""
-    pool = OpenPool(worker_count=10, model=LARGE_MODEL)
-    auditor, codec = pool.links[0], max(pool.upload_sizes, key=pool.upload_sizes.get)
-    lower_estimates(auditor)
-    auditor.timing.planned_speed = auditor.timing.speed
-
-    def create_transfer(tasks, source, claim):
-        seconds = pool.upload_sizes[codec] / source.timing.uplink
-        return mock.Mock(fetch_payload=lambda: asyncio.sleep(seconds, result=True))
-
-    async def measure_fetch_seconds():
-        audits = mock.Mock(collect_excluded_ids=set, needs_quorum=lambda upload: False)
-        audits.tasks = mock.Mock(pool=pool, host=mock.Mock(random=random.Random(0)))
-        upload = mock.Mock(is_confirmed=True, share=[], list_supporter_ids=lambda: [1, 0])
-        upload.upload_format.codec = codec
-        check = share_check.ShareCheck(audits, mock.Mock(), pool.links[1], upload)
-        await check._fetch_from_one_worker(mock.AsyncMock(has_source_failed=True))
-        return asyncio.get_running_loop().time()
-
-    monkeypatch.setattr(share_check, "start_audit", mock.Mock())
-    monkeypatch.setattr(share_check, "UploadTransfer", create_transfer)
-    assert run_in_virtual_time(measure_fetch_seconds()) < 3600
 
 
 @mark_open_bug("only the next attempt releases the older replicas")

@@ -2,16 +2,23 @@
 
 An auditor with the claimed digest has computed the same bytes. It takes over parts from the end of
 the claimant's queue, unless it has an upload of its own that is as old.
-See journal/shared-uploads.md.
+The parts of a sender that has become slow move to the others.
+See journal/shared-uploads.md and journal/replaced-senders.md.
 """
 
 import asyncio
+import contextlib
+import math
 import mmap
+import statistics
+from collections.abc import Iterable
 
 from stagewise.detection.worker_states import Origin
 from stagewise.numerics.buffers import REUSE_MIN_BYTES, allocate_bytes
 from stagewise.protocol.worker import FetchUpload, WeightGradient, compute_digest
+from stagewise.verifier.audits.balancer import compute_check_seconds, is_restart_faster
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
+from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import UploadClaim
@@ -19,6 +26,17 @@ from stagewise.verifier.work_items import UploadClaim
 WRONG_DIGEST_DETAIL = "its upload did not have the digest that it had sent"
 
 _Reply = asyncio.Future[WeightGradient | None]
+
+
+def is_repetition_faster(
+    pool: WorkerPool, claim: UploadClaim, missing_size: int, senders: Iterable[WorkerLink]
+) -> bool:
+    """Compare `senders` with a typical peer that takes over the share, and is audited again."""
+    peers = (link for link in pool.links.values() if link.worker_id != claim.worker_id)
+    uplink = statistics.median_low([link.timing.uplink for link in peers] or [math.inf])
+    seconds = pool.upload_sizes[claim.upload_format.codec] / uplink + pool.flow_seconds
+    rate = sum(link.timing.uplink for link in senders)
+    return not rate or is_restart_faster(pool, seconds, missing_size / rate)
 
 
 class UploadTransfer:
@@ -70,7 +88,12 @@ class UploadTransfer:
                 link.add_spare_transfer(self)
             while self._requests or (self._unassigned and self.expects_auditors):
                 self._has_changed.clear()
-                await self._has_changed.wait()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(compute_check_seconds(self._tasks.pool)):
+                        await self._has_changed.wait()
+                self._move_late_parts()
+                if self._are_auditors_too_slow():
+                    return False
         finally:
             self._is_running = False
             while self._requests:
@@ -111,6 +134,46 @@ class UploadTransfer:
         if seconds >= self.predict_remaining_seconds() or not (part := self._take_part(size)):
             return False
         return not self._request_part(link, part).done()
+
+    def _list_senders(self) -> list[WorkerLink]:
+        links = [*self._auditors, *([] if self.has_source_failed else [self._source])]
+        return [link for link in links if not link.is_overdue]
+
+    def _are_auditors_too_slow(self) -> bool:
+        """Only the deadlines decide on the claimant, because it has a share to lose."""
+        senders, claim = self._list_senders(), self._claim
+        if self.expects_auditors or any(link.worker_id == claim.worker_id for link in senders):
+            return False
+        missing_size = self._size - sum(len(part) for _, part in self._received)
+        return is_repetition_faster(self._tasks.pool, claim, missing_size, senders)
+
+    def _move_late_parts(self) -> None:
+        """Auditors take over only the queued parts, and only while their uplinks are idle."""
+        pool, senders = self._tasks.pool, self._list_senders()
+        for sender in senders:
+            if not is_restart_faster(pool, 0.0, wait_seconds := sender.predict_wait_seconds()):
+                continue
+            replies = [key for key, (link, _) in self._requests.items() if link is sender]
+            for reply in reversed(replies):
+                part = self._requests[reply][1]
+                seconds = wait_seconds + sender.count_queued_bytes([reply]) / sender.timing.uplink
+                arrivals = {link: self._predict_arrival(link, len(part)) for link in senders}
+                target = min(arrivals, key=arrivals.__getitem__)
+                if target is sender or not is_restart_faster(pool, arrivals[target], seconds):
+                    break
+                del self._requests[reply]
+                sender.withdraw_last_part([reply])
+                reply.cancel()
+                self._request_part(target, part)
+
+    def _predict_arrival(self, link: WorkerLink, size: int) -> float:
+        timing, size = link.timing, size + link.count_earlier_bytes(self.attempt_number)
+        seconds = size / min(timing.uplink, timing.deadline_speed.uplink) + timing.latency_seconds
+        return (
+            link.predict_wait_seconds()
+            + seconds
+            + timing.speed.sum_slowness([RequestKind.TRANSFER])
+        )
 
     def _find_wrong_senders(self) -> set[int]:
         received, expected = self._payload, self._claim.payload

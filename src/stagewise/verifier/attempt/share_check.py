@@ -10,7 +10,7 @@ from stagewise.verifier.audits.audit import start_audit
 from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.audits.gross_results import sample_features
 from stagewise.verifier.scheduling.link import WorkerLink
-from stagewise.verifier.upload_transfer import UploadTransfer
+from stagewise.verifier.upload_transfer import UploadTransfer, is_repetition_faster
 from stagewise.verifier.work_items import UploadClaim
 
 
@@ -100,12 +100,17 @@ class ShareCheck:
 
         The right bytes then show who sent wrong parts.
         """
-        upload, links = self.upload, self._tasks.pool.links
+        upload, pool = self.upload, self._tasks.pool
         if not upload.is_confirmed:
             return False
         sources = [] if failed.has_source_failed else [self.link]
         if not self._auditors.needs_quorum(upload):
-            sources += [links[key] for key in upload.list_supporter_ids()[1:] if key in links]
+            size = pool.upload_sizes[upload.upload_format.codec]
+            sources += [
+                link
+                for link in map(pool.links.get, upload.list_supporter_ids()[1:])
+                if link and not is_repetition_faster(pool, upload, size, [link])
+            ]
         for link in sorted(sources, key=lambda link: -link.timing.deadline_speed.uplink):
             if link.is_overdue or link.worker_id in self._auditors.collect_excluded_ids():
                 continue

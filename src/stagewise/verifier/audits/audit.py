@@ -1,16 +1,19 @@
 """Asks peers for the digests of some results, until each claim on them has its verdict.
 
 Auditors are drawn after the claims are fixed, and every drawn one must answer or miss its deadline:
-colluders would otherwise answer first. Silence means another draw, and never a confirmation.
+colluders would otherwise answer first. Only a full quorum includes an honest worker whoever
+answers, so its slow auditors are replaced. Silence means another draw, and never a confirmation.
 """
 
 import asyncio
+import functools
 from collections import defaultdict
 from collections.abc import Sequence
 
 from stagewise.detection.votes import Vote
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.audits.auditors import Auditors, Need
+from stagewise.verifier.audits.balancer import MovableReview
 from stagewise.verifier.audits.gross_results import evict_claimant, examine_upload, is_result_gross
 from stagewise.verifier.audits.requests import ReviewRequest
 from stagewise.verifier.scheduling.link import WorkerLink
@@ -71,6 +74,8 @@ class _Audit:
         for claim in self._open:
             claim.is_audited |= auditor_count > 0
         self._asked_ids: dict[Claim, set[int]] = defaultdict(set)
+        self._replaced_ids: set[int] = set()
+        """No review moves back to them. A draw can still need them, if their peers stay silent."""
         self._requests: list[ReviewRequest] = []
         self._has_changed = asyncio.Event()
 
@@ -184,6 +189,7 @@ class _Audit:
         def can_review(link: WorkerLink, claim: Claim) -> bool:
             return link.worker_id not in self._collect_voter_ids(claim)
 
+        can_replace = self._auditors.can_replace_auditors
         # The upload comes first, because its reviews include those of all hand-offs.
         incomplete = [claim for claim in reversed(votes) if missing_counts[claim] > 0]
         for claim in incomplete:
@@ -191,7 +197,8 @@ class _Audit:
                 for link in links:
                     others = [] if claim is self._upload else filter(count_unrequested, incomplete)
                     claims = [claim, *(item for item in others if can_review(link, item))]
-                    self._request_reviews(link, claims)
+                    can_move = all(map(can_replace, map(votes.__getitem__, claims)))
+                    self._request_reviews(link, claims, can_move)
 
     def _draw_links(self, claim: Claim, vote: Vote, count: int) -> list[WorkerLink]:
         if not count:
@@ -218,7 +225,9 @@ class _Audit:
             return links
         return list(filter(None, [self._auditors.find_link(claim.worker_id)]))
 
-    def _request_reviews(self, link: WorkerLink, claims: list[Claim]) -> None:
+    def _request_reviews(
+        self, link: WorkerLink, claims: list[Claim], can_move: bool = False
+    ) -> None:
         upload = self._upload if self._upload in claims else None
         work_items = list({work: None for claim in claims for work in self._open[claim]})
         request = ReviewRequest(
@@ -231,6 +240,33 @@ class _Audit:
         self._requests.append(request)
         for claim in request.pending_claims:
             self._asked_ids[claim].add(link.worker_id)
+        if can_move:
+            list_targets = functools.partial(self._list_move_targets, request)
+            move = functools.partial(self._move_reviews, request)
+            review = MovableReview(link, len(work_items), request.has_begun, list_targets, move)
+            self._auditors.balancer.add_review(request, review)
+
+    def _list_pending_claims(self, request: ReviewRequest) -> list[Claim]:
+        """A review of the upload includes those of all hand-offs."""
+        claims = [claim for claim in self._open if claim in request.pending_claims]
+        return claims[-1:] if self._upload in claims else claims
+
+    def _list_move_targets(self, request: ReviewRequest) -> list[WorkerLink]:
+        if not (claims := self._list_pending_claims(request)):
+            return []
+        excluded_ids = self._replaced_ids.union(*map(self._collect_voter_ids, claims))
+        links = self._auditors.list_preferred_links()
+        return [link for link in links if link.worker_id not in excluded_ids]
+
+    def _move_reviews(self, request: ReviewRequest, target: WorkerLink) -> None:
+        claims, worker_id = self._list_pending_claims(request), request.link.worker_id
+        for claim in request.pending_claims:
+            self._asked_ids[claim].discard(worker_id)
+        self._replaced_ids.add(worker_id)
+        request.cancel()
+        self._requests.remove(request)
+        self._request_reviews(target, claims, can_move=True)
+        self._has_changed.set()
 
     def _count_pending(self, claim: Claim) -> int:
         return sum(claim in request.pending_claims for request in self._requests)

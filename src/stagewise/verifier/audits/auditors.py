@@ -6,10 +6,12 @@ from collections.abc import Container, Sequence
 from typing import Any
 
 from stagewise.detection.auditor_count import compute_auditor_count
+from stagewise.detection.quorum import MAX_SAFE_MEMBER_COUNT, SAFE_QUORUM_SIZE
 from stagewise.detection.votes import Vote
 from stagewise.detection.worker_states import MAX_STRIKE_COUNT
 from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.storage.blob_progress import cancel_tasks
+from stagewise.verifier.audits.balancer import AuditBalancer
 from stagewise.verifier.audits.draw import draw_links, select_timely_links
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.selection import LAST_RESORT_DURATION_RATIO
@@ -42,6 +44,7 @@ class Auditors:
         self.quorum = tasks.pool.quorum
         """Fixed for the attempt, because later members do not get its weights."""
         self.audit_tasks: list[asyncio.Task[Any]] = []
+        self.balancer = AuditBalancer(tasks)
         self.silent_ids: set[int] = set()
         """The workers that have left an audit unanswered. They are a last resort."""
         self._outvoted_ids: set[int] = set()
@@ -59,9 +62,12 @@ class Auditors:
 
     def count_routine_auditors(self) -> int:
         """Attackers can keep honest workers out of the draw, by failures or by slow links."""
-        candidate_count = max(0, len(self._list_tiers(Need.REQUIRED)[0]) - 1)
+        candidate_count = max(0, len(self.list_preferred_links()) - 1)
         config = self._pool.config.verification
         return compute_auditor_count(config, self.quorum.size, candidate_count)
+
+    def list_preferred_links(self) -> list[WorkerLink]:
+        return self._list_tiers(Need.REQUIRED)[0]
 
     def is_rejected(self, claim: Claim) -> bool:
         """Return whether the claim needs no vote, because none could confirm it."""
@@ -142,6 +148,12 @@ class Auditors:
                 return draw_links(links, cost, count, self.tasks.host.random)
         return []
 
+    def can_replace_auditors(self, vote: Vote) -> bool:
+        """Return whether the claimant and any auditors of `vote` include an honest worker."""
+        quorum = self.quorum
+        member_count = max(quorum.member_count, len(quorum.voter_ids or self._pool.links))
+        return member_count <= MAX_SAFE_MEMBER_COUNT and vote.auditor_count >= SAFE_QUORUM_SIZE - 1
+
     def find_link(self, worker_id: int) -> WorkerLink | None:
         links = self._list_tiers(Need.LAST_RESORT)[-1]
         return next((link for link in links if link.worker_id == worker_id), None)
@@ -168,7 +180,7 @@ class Auditors:
             detail = self.refute_claim(claim, name, "that of a quorum of workers")
             # Fewer opponents have won only through a violation, which a neighbour can cause.
             opponent_count = sum(digest != claim.digest for digest in vote.digests.values())
-            if opponent_count >= max(2, self.quorum.majority_count):
+            if opponent_count >= max(2, vote.majority_count):
                 claim.refutation = detail
         elif vote.is_disputed:
             self.undecided_count = max(self.undecided_count, len(vote.digests))

@@ -7,12 +7,14 @@ See journal/paced-requests.md.
 import math
 import random
 import statistics
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from operator import attrgetter
 
 from stagewise.detection.auditor_count import MAX_WEIGHT_RATIO
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pacing import Load, sum_loads
-from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.verifier.scheduling.timing import AUDIT_KINDS, LinkTiming, RequestCost, RequestKind
 
 MIN_AUDIT_SECONDS = 0.01
 """Shorter audits count as equal."""
@@ -27,7 +29,7 @@ def draw_links(
     if len(links) <= count:
         return list(links)
     ranked = generator.sample(links, len(links))
-    ranked.sort(key=lambda link: _predict_audit_seconds(link, cost))
+    ranked.sort(key=lambda link: AuditForecast(link, cost).predict_seconds(cost))
     return generator.sample(ranked[: max(count, math.ceil(len(links) / MAX_WEIGHT_RATIO))], count)
 
 
@@ -35,26 +37,52 @@ def select_timely_links(
     links: Sequence[WorkerLink], cost: RequestCost, free_seconds: float
 ) -> list[WorkerLink]:
     """Return those that audit a whole step of `cost` nearly as fast as a majority of `links`."""
-    seconds = {link: _predict_seconds(link, cost, cost.microbatch_count, []) for link in links}
+    seconds = {
+        link: _predict_seconds(
+            link.timing, _predict_loads(link.timing, cost), cost.microbatch_count
+        )
+        for link in links
+    }
     median = statistics.median_high(seconds.values() or [0.0])
     limit = max(MAX_TIMELY_RATIO * median, median + free_seconds)
     return [link for link in links if seconds[link] <= limit]
 
 
-def _predict_audit_seconds(link: WorkerLink, cost: RequestCost) -> float:
-    """The worker's share of the next attempt overtakes the audit, and costs about as much."""
-    count = cost.microbatch_count + link.share_size
-    return _predict_seconds(link, cost, count, [link.compute_backlog()])
+class AuditForecast:
+    """When one worker will have answered its audits, up to those of `attempt_number`."""
+
+    def __init__(
+        self, link: WorkerLink, cost: RequestCost, attempt_number: float = math.inf
+    ) -> None:
+        """Its next share overtakes them, and each microbatch costs as much as in `cost`."""
+        self._timing, self._waited_seconds = link.timing, link.waited_seconds
+        counts = Counter(map(attrgetter("cost", "uplink"), link.list_backlog(attempt_number)))
+        self._audited_count = sum(
+            count * item.microbatch_count
+            for (item, _), count in counts.items()
+            if item.kind in AUDIT_KINDS
+        )
+        size = cost.request_size * link.share_size // max(1, cost.microbatch_count)
+        counts[RequestCost(RequestKind.AUDIT, size, 0, link.share_size), math.inf] += 1
+        self._load = sum_loads(
+            [count * seconds for seconds in self._timing.predict_load(*arguments)]
+            for arguments, count in counts.items()
+        )
+        self.end_seconds = self._waited_seconds + _predict_seconds(
+            self._timing, [self._load], self._audited_count
+        )
+
+    def predict_seconds(self, cost: RequestCost) -> float:
+        """Return `end_seconds` with a further audit of `cost`."""
+        loads = [self._load, *_predict_loads(self._timing, cost)]
+        count = self._audited_count + cost.microbatch_count
+        return self._waited_seconds + _predict_seconds(self._timing, loads, count)
 
 
-def _predict_seconds(
-    link: WorkerLink, cost: RequestCost, microbatch_count: int, backlogs: list[Load]
-) -> float:
-    size = cost.request_size * microbatch_count // max(1, cost.microbatch_count)
-    costs = (
-        RequestCost(RequestKind.AUDIT, size, 0, microbatch_count),
-        RequestCost(RequestKind.UPLOAD_AUDIT),
-    )
-    load = sum_loads([*backlogs, *map(link.timing.predict_load, costs)])
-    delay_seconds = cost.microbatch_count * link.timing.audit_delay_seconds
-    return max(MIN_AUDIT_SECONDS, link.timing.round_trip_seconds + max(load) + delay_seconds)
+def _predict_loads(timing: LinkTiming, cost: RequestCost) -> Iterable[Load]:
+    return map(timing.predict_load, (cost, RequestCost(RequestKind.UPLOAD_AUDIT)))
+
+
+def _predict_seconds(timing: LinkTiming, loads: Iterable[Load], microbatch_count: int) -> float:
+    delay_seconds = microbatch_count * timing.audit_delay_seconds
+    return max(MIN_AUDIT_SECONDS, timing.round_trip_seconds + max(sum_loads(loads)) + delay_seconds)

@@ -41,9 +41,15 @@ class ReviewRequest:
             reply.add_done_callback(self._add_reviews)
             self._replies[reply] = claims
             self.pending_claims.update(claims)
+        self._part_count = len(self._replies)
+
+    def has_begun(self) -> bool:
+        sent = (request.result for request in self.link.pending)
+        return len(self._replies) < self._part_count or not self._replies.keys().isdisjoint(sent)
 
     def cancel(self) -> None:
         self.pending_claims.clear()
+        self._auditors.balancer.remove_review(self)
         while self._replies:
             self._replies.popitem()[0].cancel()
 
@@ -78,6 +84,8 @@ class ReviewRequest:
             self.cancel()
             return self._on_change()
         self.pending_claims.difference_update(claims)
+        if not self._replies:
+            self._auditors.balancer.remove_review(self)
         is_contradicted = False
         for index, claim in enumerate(claims):
             digest = reply.content[index * DIGEST_SIZE : (index + 1) * DIGEST_SIZE]

@@ -4,16 +4,15 @@ import asyncio
 import enum
 import logging
 import math
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain, count, dropwhile, islice, takewhile
-from operator import attrgetter
 from typing import Any, Protocol
 
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.worker import FetchUpload, MeasureLink, Ready, WeightsDelta
+from stagewise.protocol.worker import Audit, FetchUpload, MeasureLink, Ready, WeightsDelta
 from stagewise.relay.store import RelayError
 from stagewise.transport.connection import (
     MALFORMED_REPLY_CODE,
@@ -27,6 +26,7 @@ from stagewise.verifier.scheduling.timing import (
     DEADLINE_RATIO,
     LinkTiming,
     RequestCost,
+    RequestKind,
     TypicalOverheads,
 )
 
@@ -35,6 +35,9 @@ logger = logging.getLogger(__name__)
 # Of one queue. It bounds the delay of a hand-off if the worker is slower than predicted.
 MAX_PENDING_BULK_COUNT = 10
 RATE_TOLERANCE = 0.1
+# This part of a worker's queued audits may wait at its device, which then computes while a delta
+# or a slow reply is in transit. Hand-offs wait as long, so only a stage that lags gets many.
+EARLY_AUDIT_FRACTION = 1 / 32
 # A reply may exceed the requested size by this much, so that a wrong size still gives a strike and
 # a task error fits.
 MAX_REPLY_SIZE_RATIO, REPLY_OVERHEAD_BYTES = 2, 16 * 1024
@@ -187,14 +190,11 @@ class WorkerLink:
         requests = chain(sent, self._queues[Queue.WEIGHTS])
         return sum(isinstance(request.message, WeightsDelta) for request in requests)
 
-    def compute_backlog(self) -> Load:
-        """Return the load of the requests that a new audit would wait for."""
-        requests = chain(self.pending, self._queues[Queue.AUDITS])
-        counts = Counter(map(attrgetter("cost", "uplink"), requests))
-        return sum_loads(
-            [count * seconds for seconds in self.timing.predict_load(*arguments)]
-            for arguments, count in counts.items()
-        )
+    def list_backlog(self, attempt_number: float) -> list[Request]:
+        """Return the requests that a new audit of this attempt would wait for."""
+        queue = self._queues[Queue.AUDITS]
+        earlier = islice(queue, _find_audit_index(queue, attempt_number))
+        return [*self.pending, *(request for request in earlier if not request.result.done())]
 
     def compute_allowed_seconds(self, uses_device: bool = True) -> float:
         """Return how long the oldest request may take.
@@ -284,6 +284,12 @@ class WorkerLink:
         earlier = dropwhile(lambda request: request.result not in results, parts)
         return sum(request.cost.reply_size for request in earlier)
 
+    def count_earlier_bytes(self, attempt_number: int) -> int:
+        """Return the size of the queued parts of uploads that precede a new one of this attempt."""
+        queue = self._queues[Queue.UPLOADS]
+        earlier = takewhile(lambda request: _get_attempt_number(request) <= attempt_number, queue)
+        return sum(request.cost.reply_size for request in earlier)
+
     def withdraw_last_part(
         self, results: Container[asyncio.Future[Any]]
     ) -> asyncio.Future[Any] | None:
@@ -328,6 +334,8 @@ class WorkerLink:
         if isinstance(message := request.message, FetchUpload):  # Attempts end in order.
             while index and _get_attempt_number(queue[index - 1]) > message.attempt.number:
                 index -= 1
+        elif isinstance(message, Audit):
+            index = _find_audit_index(queue, message.attempt.number)
         queue.insert(index, request)
         if len(queue) == 1:
             self._advance_queues()
@@ -382,9 +390,19 @@ class WorkerLink:
         pending_count = sum(map(is_paced, self.pending))
         if not (pending_count and all(map(is_paced, islice(self._queues[key], 1)))):
             return -math.inf
-        if pending_count >= MAX_PENDING_BULK_COUNT:
+        early_count = EARLY_AUDIT_FRACTION * len(self._queues[key]) if key is Queue.AUDITS else 0
+        if pending_count >= MAX_PENDING_BULK_COUNT + early_count:
             return math.inf
-        return self._pacer.get_idle_time(PACED_RESOURCES[key])
+        early_seconds = early_count and self._compute_early_seconds(early_count)
+        return self._pacer.get_idle_time(PACED_RESOURCES[key], early_seconds)
+
+    def _compute_early_seconds(self, early_count: float) -> float:
+        """Return the work that the device may have when the next audit leaves."""
+        request = self._queues[Queue.AUDITS][0]
+        if self.last_admitted_attempt <= _get_attempt_number(request):  # No hand-off would wait.
+            return math.inf
+        cost = RequestCost(RequestKind.AUDIT, microbatch_count=request.cost.microbatch_count)
+        return early_count * self.timing.predict_load(cost).device
 
     def _start_request(self, request: Request) -> None:
         is_withdrawn = request.result.done() and request.queue is not Queue.WEIGHTS
@@ -471,4 +489,17 @@ class WorkerLink:
 
 
 def _get_attempt_number(request: Request) -> int:
-    return request.message.attempt.number if isinstance(request.message, FetchUpload) else -1
+    message = request.message
+    return message.attempt.number if isinstance(message, FetchUpload | Audit) else -1
+
+
+def _find_audit_index(queue: deque[Request], attempt_number: float) -> int:
+    """An audit precedes those of later attempts, but interrupts no sum that a worker holds."""
+    index = len(queue)
+    for offset, request in enumerate(reversed(queue), 1):
+        message = request.message
+        if not isinstance(message, Audit) or message.attempt.number <= attempt_number:
+            break
+        if not message.summed_count:
+            index = len(queue) - offset
+    return index

@@ -40,5 +40,8 @@ class Pacer:
         pairs = zip(self._idle_times, load, strict=True)
         self._idle_times = [max(idle_time, now) + seconds for idle_time, seconds in pairs]
 
-    def get_idle_time(self, resources: Iterable[Resource]) -> float:
-        return max(map(self._idle_times.__getitem__, resources))
+    def get_idle_time(self, resources: Iterable[Resource], device_seconds: float = 0.0) -> float:
+        """The device counts as idle while it has at most `device_seconds` of work."""
+        times = self._idle_times.copy()
+        times[Resource.DEVICE] -= device_seconds
+        return max(map(times.__getitem__, resources))
