@@ -8,8 +8,8 @@ import msgspec
 class ProcessUsage(NamedTuple):
     """The totals since the start of a process, and one sample of its processor's speed."""
 
-    loop_cpu_seconds: float
-    """Of the event loop's thread."""
+    thread_cpu_seconds: dict[int, float]
+    """By ID, for the threads that can hold the interpreter lock."""
     core_cpu_seconds: float
     """Of all threads, divided by the number of cores."""
     sent_bytes: int

@@ -1,11 +1,13 @@
 """The `Host` of a real machine."""
 
 import asyncio
+import contextlib
 import ctypes
 import os
 import platform
 import random
 import sys
+import threading
 import time
 import timeit
 from collections.abc import Callable, Coroutine
@@ -58,7 +60,7 @@ class SystemHost:
 
     def measure_usage(self) -> ProcessUsage:
         return ProcessUsage(
-            time.thread_time(),
+            _measure_thread_times(),
             time.process_time() / count_cores(),
             *PROCESS_TRAFFIC.get_byte_counts(),
             benchmark_seconds=min(timeit.repeat(lambda: sum(range(1000)), repeat=5, number=1)),
@@ -98,6 +100,18 @@ def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
 def count_cores() -> int:
     """Return the number of cores that this process may use."""
     return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+
+
+def _measure_thread_times() -> dict[int, float]:
+    """Return the CPU seconds by thread ID. Without Linux, the process counts as one thread."""
+    if sys.platform != "linux":
+        return {0: time.process_time()}
+    times = {}
+    for thread_id in filter(None, (thread.native_id for thread in threading.enumerate())):
+        # The ID of the thread's CPU clock. `pthread_getcpuclockid` can crash if it has just ended.
+        with contextlib.suppress(OSError):
+            times[thread_id] = time.clock_gettime(~thread_id << 3 | 6)
+    return times
 
 
 def _retain_freed_memory() -> None:

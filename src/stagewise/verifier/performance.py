@@ -28,7 +28,7 @@ class MeteredDisk:
 
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
-        self.written_bytes = 0
+        self.byte_count = 0
         self._pending_count = 0
         self._busy_seconds = self._change_time = 0.0
 
@@ -36,7 +36,7 @@ class MeteredDisk:
         return getattr(self._disk, name)
 
     async def write_files(self, files: Mapping[str, Buffer]) -> None:
-        self.written_bytes += sum(map(len, files.values()))
+        self.byte_count += sum(map(len, files.values()))
         with self._count_pending(1):
             await self._disk.write_files(files)
 
@@ -50,11 +50,18 @@ class MeteredDisk:
                     chunk = await anext(iterator, None)
                 if chunk is None:
                     return
-                self.written_bytes += len(chunk)
+                self.byte_count += len(chunk)
                 yield chunk
 
         with self._count_pending(1):
             await self._disk.write_stream(generate_chunks(), get_name)
+
+    async def read_file(self, name: str, offset: int = 0, size: int | None = None) -> bytes | None:
+        """A read that competes with a write is load, which must not lower the disk's speed."""
+        data = await self._disk.read_file(name, offset, size)
+        if data and self._pending_count > 0:
+            self.byte_count += len(data)
+        return data
 
     def get_busy_seconds(self) -> float:
         self._add_pending_count(0)
@@ -100,10 +107,13 @@ class _Period:
 
     def add_sample(self, previous: ProcessUsage, usage: ProcessUsage, seconds: float) -> None:
         self.seconds += seconds
-        self.cpu_seconds += max(
-            usage.loop_cpu_seconds - previous.loop_cpu_seconds,
-            usage.core_cpu_seconds - previous.core_cpu_seconds,
-        )
+        # The loop can wait for one thread that has the interpreter lock, or for all the cores.
+        thread_seconds = [
+            total - previous.thread_cpu_seconds.get(key, 0.0)
+            for key, total in usage.thread_cpu_seconds.items()
+        ]
+        core_seconds = usage.core_cpu_seconds - previous.core_cpu_seconds
+        self.cpu_seconds += max([core_seconds, *thread_seconds])
         sent_rate = (usage.sent_bytes - previous.sent_bytes) / seconds
         received_rate = (usage.received_bytes - previous.received_bytes) / seconds
         self.peak_sent_rate = max(self.peak_sent_rate, sent_rate)
@@ -143,7 +153,7 @@ class PerformanceMeter:
         usage = self._host.measure_usage()
         for period_number in itertools.count():
             period = self._period = _Period()
-            written_bytes, busy_seconds = disk.written_bytes, disk.get_busy_seconds()
+            byte_count, busy_seconds = disk.byte_count, disk.get_busy_seconds()
             while period.seconds < max(self._min_period_seconds, self.step_seconds):
                 while (seconds := loop.time() - sample_time) < SAMPLE_SECONDS:
                     await self._wait_for_tick()
@@ -154,7 +164,7 @@ class PerformanceMeter:
                 period_number,
                 _compute_processor_sample(period),
                 self._compute_disk_sample(
-                    disk.written_bytes - written_bytes, disk.get_busy_seconds() - busy_seconds
+                    disk.byte_count - byte_count, disk.get_busy_seconds() - busy_seconds
                 ),
                 period.peak_sent_rate,
                 period.peak_received_rate,
@@ -178,13 +188,13 @@ class PerformanceMeter:
         for name, is_delayed in self._get_probe_delays().items():
             period.delayed_tick_counts[name] += tick_count * is_delayed
 
-    def _compute_disk_sample(self, written_bytes: int, busy_seconds: float) -> ResourceSample:
+    def _compute_disk_sample(self, byte_count: int, busy_seconds: float) -> ResourceSample:
         """A period without a write, or without a finished probe, repeats the previous value."""
         period = self._period
         previous = self.performance.disk if self.performance else ResourceSample(math.inf, 0.0)
         is_probed = math.isfinite(period.disk_probe_seconds)
         return ResourceSample(
-            written_bytes / busy_seconds if busy_seconds else previous.speed,
+            byte_count / busy_seconds if busy_seconds else previous.speed,
             busy_seconds / period.seconds,
             period.disk_probe_seconds if is_probed else previous.probe_seconds,
         )

@@ -40,7 +40,7 @@ class FakeHost:
         """Callbacks take no time, so only blocking calls use the processor."""
         byte_counts = self._machine.network.count_delivered_bytes(self.process)
         cpu_seconds, benchmark_seconds = self.process.cpu_seconds, self._machine.compute_seconds
-        return ProcessUsage(0.0, cpu_seconds, *byte_counts, benchmark_seconds)
+        return ProcessUsage({}, cpu_seconds, *byte_counts, benchmark_seconds)
 
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments
