@@ -47,6 +47,7 @@ from stagewise.detection.hand_offs.rules import (
     select_thresholds,
 )
 from stagewise.detection.hand_offs.sketch import Sketcher, Tables, create_projection
+from stagewise.detection.hand_offs.untrained import compute_min_input_fraction
 from stagewise.model.labels import get_token_ids, mark_counted
 from stagewise.model.layout import StageLayout
 
@@ -250,6 +251,10 @@ class Inspector:
                 centers = predict_untrained_loss_centers(medians, self._layout.model)
             else:
                 centers = predict_untrained_centers(medians)
+                if self._layout.is_last:
+                    input_size = medians[Feature.INPUT_SIZE]
+                    min_slope = compute_min_input_fraction(self._layout.model, input_size)
+                    centers[Feature.SLOPE] *= np.clip(medians[Feature.SLOPE], min_slope, 1)
             return Statistics(centers, np.zeros_like(centers)), 0.0
         baseline = self.baselines[0 if is_forward else 1]
         if baseline.weight_sample is None:

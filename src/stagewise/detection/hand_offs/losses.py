@@ -13,6 +13,7 @@ import numpy as np
 from stagewise.config import ModelConfig
 from stagewise.detection.hand_offs.baseline import Statistics
 from stagewise.detection.hand_offs.features import ENERGY_EPSILON
+from stagewise.detection.hand_offs.untrained import compute_min_input_fraction
 
 ROUNDING_VARIANCE = 1e-4
 LOSS_MARGIN = 0.1
@@ -97,8 +98,10 @@ def predict_untrained_loss_centers(medians: np.ndarray, model: ModelConfig) -> n
     centers = medians.copy()
     variance = np.exp(2 * medians[LossFeature.ALIGNMENT_DEVIATION])
     centers[LossFeature.NORMALIZER] = math.log(model.vocabulary_size) + variance / 2
-    # The input is this fraction of the final residual stream, if all stages add as much.
-    centers[LossFeature.CORRELATION] = 1 - 1 / model.stage_count
+    correlation = compute_min_input_fraction(model, medians[LossFeature.INPUT_SIZE])
     # Constant alignments, as of zero inputs, correlate with nothing.
-    centers[LossFeature.CORRELATION] *= 1 - ROUNDING_VARIANCE / variance
+    correlation *= 1 - ROUNDING_VARIANCE / variance
+    # A center of NaN flags no correlation, and leaves the rule for the normalizer on.
+    is_informative = correlation >= MIN_BASELINE_CORRELATION
+    centers[LossFeature.CORRELATION] = correlation if is_informative else math.nan
     return centers
