@@ -95,3 +95,7 @@ One run of seed 0 for each column. Both evicted all 48 attackers and no other wo
 | A verifier freezes for 200 s | 82 | 4.4 |
 | It resumes, and its stage moves back | 69 | 3.5 more |
 | A verifier runs 50 ms of every 500 ms, for 300 s | 29, 209, and over 60 | The stage never moved |
+
+## At 2,048 workers
+
+**The question for many machines.** With 128 workers a stage and ten auditors, what does a step take, and does the run recover from a failover and from all workers reconnecting at once? One machine holds only two such stages.
