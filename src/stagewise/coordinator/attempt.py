@@ -89,7 +89,7 @@ class Attempt:
         self._host = host
         self._config = config
         self._ledger = ledger
-        self._caller = StageCaller(peers, health, state.placements)
+        self._caller = StageCaller(peers, health, ledger)
         self._strikes = strikes
         self._sampler = sampler
         self.plan = plan

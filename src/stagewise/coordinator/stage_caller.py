@@ -6,9 +6,9 @@ from typing import Any
 
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.records import Placement
 from stagewise.protocol.status import Stall
 from stagewise.protocol.trusted import Abort, FinishAudits, Plan, Prepare, Reduce, StageMessage
+from stagewise.storage.ledger import Ledger
 from stagewise.transport.connection import Reply
 from stagewise.transport.peers import Peers
 
@@ -32,12 +32,11 @@ class AttemptRefusedError(Exception):
 class StageCaller:
     """Calls the stages of one attempt, whose placements are fixed."""
 
-    def __init__(
-        self, peers: Peers, health: HealthMonitor, placements: Sequence[Placement]
-    ) -> None:
+    def __init__(self, peers: Peers, health: HealthMonitor, ledger: Ledger) -> None:
         self._peers = peers
         self._health = health
-        self._placements = placements
+        self._ledger = ledger
+        self._placements = ledger.state.placements
         self.pending_requests: dict[int, StageMessage] = {}
         """By stage index, the request that has no reply yet."""
 
@@ -111,6 +110,9 @@ class StageCaller:
             for stage_index, name in holders:
                 if (fault := self._health.find_fault(name)) is not None:
                     return AttemptRefusedError(stage_index, fault)
+            for stage_index, placement in placements.items():
+                if placement != self._ledger.state.placements[stage_index]:
+                    return AttemptRefusedError(stage_index, "the stage has moved")
             return None
 
         return await self._health.wait_until(find_refusal)
