@@ -1,5 +1,7 @@
 """Stages leave a slow verifier for a faster one, and for no other reason. All times are virtual."""
 
+import functools
+
 import pytest
 
 from stagewise.protocol.records import Assignment
@@ -98,8 +100,10 @@ def get_warnings(harness):
 @pytest.mark.parametrize(
     ("slow_down", "index", "resource"),
     [
-        (throttle_process, 1, "processor"),
-        (throttle_process, BACKUP_INDEX, "processor"),
+        (throttle_process, 1, "process"),
+        (throttle_process, BACKUP_INDEX, "process"),
+        (functools.partial(throttle_process, running_fraction=0.6), 1, "process"),
+        (functools.partial(throttle_process, period_seconds=0.04), 1, "processor"),
         (slow_down_processor, 1, "processor"),
         (slow_down_disk, 1, "disk"),
         (slow_down_disk, BACKUP_INDEX, "disk"),
@@ -115,8 +119,9 @@ def test_stages_leave_a_slow_verifier_once(slow_down, index, resource):
         assert len({placement.owner for placement in moves[0]}) == STAGE_COUNT
         harness.run_steps(harness.totals.step_count + 8)
         assert len(moves) == 1
-        expected = f"{machine.name} has lost its stages, because its {resource} was slow"
-        assert get_warnings(harness) == expected
+        expected = f"{machine.name} has lost its stages, because its {resource} "
+        [warning] = harness.get_status().warnings
+        assert warning.startswith(expected)
 
 
 @pytest.mark.parametrize("slow_down", [throttle_process, slow_down_disk])
@@ -189,7 +194,7 @@ def test_stage_does_not_return_to_a_verifier_that_restarts_slow():
         throttle_process(machine)
         run_for_seconds(harness, 2 * OBSERVATION_SECONDS)
         assert len(moves) == 1
-        assert get_warnings(harness).startswith("verifier-1 is slow: its processor")
+        assert get_warnings(harness).startswith("verifier-1 is slow: its process was paused")
 
 
 def test_stage_stays_on_a_slow_verifier_that_the_run_needs(monkeypatch):
@@ -210,7 +215,7 @@ def test_stage_stays_on_a_slow_verifier_that_the_run_needs(monkeypatch):
         throttle_process(harness.cluster.verifiers[1], period_seconds=1.0)
         harness.run_steps(harness.totals.step_count + 12)
         assert not moves
-        assert "verifier-1 is slow: its processor" in get_warnings(harness)
+        assert "verifier-1 is slow: its process was paused" in get_warnings(harness)
         assert not any(failures)
 
 

@@ -24,8 +24,9 @@ def measure_paused_processor(thread_fractions, core_count=16):
 
     async def run_meter():
         loop, process = asyncio.get_running_loop(), Process("verifier")
-        host = MeteredHost(SimpleNamespace(disk=None, measure_usage=measure_usage))
-        meter = PerformanceMeter(host, 10.0, dict)
+        host = SimpleNamespace(disk=None, measure_usage=measure_usage)
+        host.get_cpu_seconds = lambda: sum(thread_fractions) * loop.now
+        meter = PerformanceMeter(MeteredHost(host), 10.0, dict)
         task = loop.spawn(process, meter.run())
         while meter.performance is None:
             await asyncio.sleep(0.05)
@@ -33,7 +34,7 @@ def measure_paused_processor(thread_fractions, core_count=16):
             await asyncio.sleep(0.45)
             loop.resume_process(process)
         task.cancel()
-        return meter.performance.processor
+        return meter.performance
 
     return run_in_virtual_time(run_meter())
 
@@ -45,7 +46,10 @@ def measure_paused_processor(thread_fractions, core_count=16):
 def test_only_lateness_without_own_work_lowers_the_speed(
     thread_fractions, core_count, expected_speed
 ):
-    sample = measure_paused_processor(thread_fractions, core_count)
+    performance = measure_paused_processor(thread_fractions, core_count)
+    expected_fraction = max(0.0, 0.86 - sum(thread_fractions))
+    assert performance.paused_fraction == pytest.approx(expected_fraction, abs=0.03)
+    sample = performance.processor
     assert sample.speed == pytest.approx(expected_speed, abs=0.03)
     assert sample.utilization > 0.85
 

@@ -137,8 +137,11 @@ def run_fault(
         type(harness.totals).add_record(harness.totals, record)
 
     def apply_counted_event(detector: StageDetector, worker_id: int, event, *arguments):
-        if event is Outcome.FAILURE and get_current_process().is_alive:
-            failure_counts[get_current_process().name] += 1
+        process, placements = get_current_process(), harness.totals.state.placements
+        # A verifier that has lost its stage closes the sessions, and discards their failures.
+        is_owner = process.is_alive and any(item.owner == process.name for item in placements)
+        if event is Outcome.FAILURE and is_owner:
+            failure_counts[process.name] += 1
         return apply_event(detector, worker_id, event, *arguments)
 
     harness.totals.add_record = add_record

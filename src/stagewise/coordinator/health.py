@@ -332,7 +332,7 @@ class HealthMonitor:
             has_failed = health.report is not None and health.report.failure is not None
             failure = self.find_fault(name) if has_failed else self.find_access_fault(name)
             if slowness := self._slow_holders.get(name):
-                failure = f"{name} has lost its stages, because its {slowness.resource} was slow"
+                failure = f"{name} has lost its stages, because {slowness.describe_cause()}"
                 health.slowness = slowness
             elif health.slowness and not self._slowness.is_faster(name, health.slowness):
                 failure = failure or health.failure

@@ -6,27 +6,29 @@ journal/slow-verifiers.md has the rejected designs.
 
 import math
 import statistics
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 from stagewise.protocol.performance import Performance
 from stagewise.protocol.records import Placement
 
-Resource = Literal["processor", "disk", "link"]
+Resource = Literal["pauses", "processor", "disk", "link"]
 
 MIN_UTILIZATIONS: dict[Resource, float] = {
+    "pauses": 0.2,  # Each round trip of a step waits for one.
     "processor": 0.6,
     "disk": 0.3,  # Each commit waits for it.
     "link": 0.6,
 }
-"""From these on, a resource delays the steps. A slow processor explains the others, so it leads."""
-MIN_SLOWDOWN = 3
-"""Against the median owner. Equal machines differ by up to 2 through SMT and clock scaling."""
+"""From these on, a resource delays the steps."""
+MIN_SLOWDOWNS: dict[Resource, float] = {"processor": 3, "disk": 3, "link": 2}
+"""Against the median owner. Equal processors differ by up to 2, through SMT and clock scaling."""
 MIN_GAIN = 2
 """Of the verifier that takes over, in speed and in utilization."""
-MIN_PERIOD_COUNT = 2
-"""A period is about one step, and a move costs about three, so shorter slowness is tolerated."""
+MIN_TOTAL_WEIGHT, RESOURCE_WEIGHT = 1.2, 0.6
+"""A period is about one step, and a move costs about three, so brief slowness is tolerated: the
+weights of consecutive periods must add up to the first. That of pauses is their fraction."""
 
 
 class Slowness(NamedTuple):
@@ -38,11 +40,17 @@ class Slowness(NamedTuple):
     max_probe_seconds: float
     """A verifier whose probe of `resource` takes longer would be no faster."""
 
+    @property
+    def weight(self) -> float:
+        return 1 - self.relative_speed if self.resource == "pauses" else RESOURCE_WEIGHT
+
+    def describe_cause(self) -> str:
+        if self.resource == "pauses":
+            return f"its process was paused for {1 - self.relative_speed:.0%} of the time"
+        return f"its {self.resource} had {self.relative_speed:.0%} of the other verifiers' speed"
+
     def describe(self) -> str:
-        return (
-            f"{self.name} is slow: its {self.resource} has {self.relative_speed:.0%} "
-            "of the speed of the other verifiers'"
-        )
+        return f"{self.name} is slow: {self.describe_cause()}"
 
 
 class _Sample(NamedTuple):
@@ -65,8 +73,8 @@ class SlownessMonitor:
         self._utilizations: dict[str, float] = {}
         self._max_rates: dict[str, tuple[float, ...]] = {}
         """The highest sent and received rates that each verifier has shown."""
-        self._findings: dict[str, list[Slowness]] = defaultdict(list)
-        """Of the last consecutive periods in which the verifier was slow."""
+        self._findings: dict[str, tuple[Slowness, float]] = {}
+        """Of the last period, with the total weight of the consecutive slow periods."""
 
     def update(
         self, performances: Mapping[str, Performance], placements: Sequence[Placement]
@@ -82,19 +90,19 @@ class SlownessMonitor:
             self._samples[name] = self._create_samples(name)
         for name in names:
             slowness = self._compare_verifier(name, placements)
-            findings = [*self._findings[name], slowness] if slowness else []
-            self._findings[name] = findings[-MIN_PERIOD_COUNT:]
+            if slowness is None:
+                self._findings.pop(name, None)
+            else:
+                self._findings[name] = slowness, self._get_total_weight(name) + slowness.weight
 
     def get_slowness(self, name: str) -> Slowness | None:
         """One period suffices for a verifier that has since become too slow to answer."""
-        findings = self._findings.get(name, [])
-        min_count = MIN_PERIOD_COUNT if name in self._performances else 1
-        return findings[-1] if len(findings) >= min_count else None
+        min_weight = MIN_TOTAL_WEIGHT if name in self._performances else RESOURCE_WEIGHT
+        return self._findings[name][0] if self._get_total_weight(name) >= min_weight else None
 
     def delays_workers(self, name: str) -> bool:
-        """Return whether its processor or link was slow in the last period."""
-        findings = self._findings.get(name, [])
-        return bool(findings) and findings[-1].resource != "disk"
+        """Return whether anything but its disk was slow in the last period."""
+        return name in self._findings and self._findings[name][0].resource != "disk"
 
     def get_utilization(self, name: str) -> float:
         """Return that of the processor or the link, including a queue that may be a peer's."""
@@ -128,12 +136,15 @@ class SlownessMonitor:
                 successors.add(new.owner)
                 # An owner divides its speed among its stages.
                 speed = slowness.relative_speed / old_loads[old.owner]
-                if MIN_GAIN * speed > 1 / new_loads[new.owner]:
+                if new_loads[new.owner] > 1 and MIN_GAIN * speed > 1 / new_loads[new.owner]:
                     return False
         if any(name in slow_names or self.get_slowness(name) for name in successors):
             return False
         # The load of an owner delays its probes, and has shown more than they would.
         return all(self.is_faster(name, slowness) for name in successors.difference(old_loads))
+
+    def _get_total_weight(self, name: str) -> float:
+        return self._findings[name][1] if name in self._findings else 0.0
 
     def _create_samples(self, name: str) -> dict[Resource, _Sample]:
         performance = self._performances[name]
@@ -147,7 +158,9 @@ class SlownessMonitor:
         # Without a queue, a rate is only a lower bound on the link's capacity.
         speeds = rates if congestion >= MIN_UTILIZATIONS["link"] else max_rates
         processor, disk = performance.processor, performance.disk
+        paused_fraction = performance.paused_fraction
         return {
+            "pauses": _Sample((1 - paused_fraction,), paused_fraction, paused_fraction),
             "processor": _Sample(
                 (processor.speed,), processor.utilization, processor.probe_seconds
             ),
@@ -175,22 +188,30 @@ class SlownessMonitor:
         others = ((owners - {name}) or (holders - {name})) & self._performances.keys()
         if not others:
             return None
-        for resource, min_utilization in MIN_UTILIZATIONS.items():
-            own = self._samples[name][resource]
-            samples = [self._samples[other][resource] for other in others]
-            # If the others are about as busy, they would limit the steps after the move.
-            utilization = statistics.median_high(sample.utilization for sample in samples)
-            if own.utilization < max(min_utilization, MIN_GAIN * utilization):
-                continue
-            speeds = map(
-                statistics.median_low, zip(*(item.speeds for item in samples), strict=True)
-            )
-            relative_speed = max(
-                own_speed / speed if 0 < speed < math.inf else 1.0
-                for own_speed, speed in zip(own.speeds, speeds, strict=True)
-            )
-            if MIN_SLOWDOWN * relative_speed < 1:
-                probe_seconds = statistics.median_high(sample.probe_seconds for sample in samples)
-                max_probe_seconds = max(own.probe_seconds / MIN_GAIN, MIN_GAIN * probe_seconds)
-                return Slowness(name, resource, relative_speed, max_probe_seconds)
+        findings = (
+            _compare_samples(name, key, own, [self._samples[other][key] for other in others])
+            for key, own in self._samples[name].items()
+        )
+        # Pauses and a slow processor also delay the later resources, and the first wins a tie.
+        return max(filter(None, findings), key=lambda slowness: slowness.weight, default=None)
+
+
+def _compare_samples(
+    name: str, resource: Resource, own: _Sample, others: Sequence[_Sample]
+) -> Slowness | None:
+    # If the others are about as busy, they would limit the steps after the move.
+    utilization = statistics.median_high(sample.utilization for sample in others)
+    if own.utilization < max(MIN_UTILIZATIONS[resource], MIN_GAIN * utilization):
         return None
+    probe_seconds = statistics.median_high(sample.probe_seconds for sample in others)
+    max_probe_seconds = max(own.probe_seconds / MIN_GAIN, MIN_GAIN * probe_seconds)
+    if resource == "pauses":
+        return Slowness(name, resource, own.speeds[0], max_probe_seconds)
+    speeds = map(statistics.median_low, zip(*(sample.speeds for sample in others), strict=True))
+    relative_speed = max(
+        own_speed / speed if 0 < speed < math.inf else 1.0
+        for own_speed, speed in zip(own.speeds, speeds, strict=True)
+    )
+    if MIN_SLOWDOWNS[resource] * relative_speed >= 1:
+        return None
+    return Slowness(name, resource, relative_speed, max_probe_seconds)

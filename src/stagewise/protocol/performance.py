@@ -33,6 +33,8 @@ class Performance(msgspec.Struct, frozen=True):
     """The measurements of one period, which lasts about one step."""
 
     period_number: int
+    paused_fraction: float
+    """The time in which the whole process did not run, in stretches too long for a scheduler's."""
     processor: ResourceSample
     disk: ResourceSample
     peak_sent_rate: float

@@ -96,8 +96,11 @@ class Host(Protocol):
     def measure_machine_memory(self) -> tuple[int, int]:
         """Return the bytes that this process holds, and those that its machine has available."""
 
+    def get_cpu_seconds(self) -> float:
+        """Return the CPU time of this process."""
+
     def measure_usage(self) -> ProcessUsage:
-        """Call it on the event loop, which it blocks for about 0.1 ms."""
+        """Call it on the event loop, which it blocks for about 0.2 ms."""
 
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments

@@ -27,6 +27,9 @@ class _InlineHost:
     def measure_machine_memory(self) -> tuple[int, int]:
         return self._host.measure_machine_memory()
 
+    def get_cpu_seconds(self) -> float:
+        return self._host.get_cpu_seconds()
+
     def measure_usage(self) -> ProcessUsage:
         return self._host.measure_usage()
 

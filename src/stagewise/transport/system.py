@@ -58,6 +58,9 @@ class SystemHost:
     def measure_machine_memory(self) -> tuple[int, int]:
         return measure_machine_memory()
 
+    def get_cpu_seconds(self) -> float:
+        return time.process_time()
+
     def measure_usage(self) -> ProcessUsage:
         return ProcessUsage(
             _measure_thread_times(),

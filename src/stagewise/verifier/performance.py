@@ -19,6 +19,8 @@ LATE_TICK_SECONDS = 0.002
 """Timers have a resolution of 1 ms."""
 SAMPLE_SECONDS = 1.0
 """Over a shorter time, the kernel's socket buffers would dominate a peak rate."""
+MIN_PAUSE_SECONDS = 0.05
+"""Shorter waits are usual on a busy machine."""
 STALL_SECONDS = 0.25
 """A reply that waits this long for the event loop can exceed the grace of its deadline."""
 
@@ -100,6 +102,7 @@ class _Period:
     late_tick_count: int = 0
     delayed_tick_counts: Counter[str] = field(default_factory=Counter)
     cpu_seconds: float = 0.0
+    paused_seconds: float = 0.0
     peak_sent_rate: float = 0.0
     peak_received_rate: float = 0.0
     benchmark_seconds: float = math.inf
@@ -162,6 +165,7 @@ class PerformanceMeter:
                 period.add_sample(previous, usage, seconds)
             self.performance = Performance(
                 period_number,
+                period.paused_seconds / period.seconds,
                 _compute_processor_sample(period),
                 self._compute_disk_sample(
                     disk.byte_count - byte_count, disk.get_busy_seconds() - busy_seconds
@@ -177,8 +181,12 @@ class PerformanceMeter:
     async def _wait_for_tick(self) -> None:
         """The ticks are on a fixed grid, so the late ones sample when the loop could not run."""
         loop, period = asyncio.get_running_loop(), self._period
+        cpu_seconds = self._host.get_cpu_seconds()
         await asyncio.sleep(self._due_time - loop.time())
         delay_seconds = max(0.0, loop.time() - self._due_time)
+        paused_seconds = delay_seconds - (self._host.get_cpu_seconds() - cpu_seconds)
+        if paused_seconds > MIN_PAUSE_SECONDS:
+            period.paused_seconds += paused_seconds
         if delay_seconds > STALL_SECONDS:
             self.on_stall()
         tick_count = 1 + int(delay_seconds / TICK_SECONDS)

@@ -36,8 +36,11 @@ class FakeHost:
     def measure_machine_memory(self) -> tuple[int, int]:
         return 0, UNLIMITED_BYTES
 
-    def measure_usage(self) -> ProcessUsage:
+    def get_cpu_seconds(self) -> float:
         """Callbacks take no time, so only blocking calls use the processor."""
+        return self.process.cpu_seconds
+
+    def measure_usage(self) -> ProcessUsage:
         byte_counts = self._machine.network.count_delivered_bytes(self.process)
         cpu_seconds, benchmark_seconds = self.process.cpu_seconds, self._machine.compute_seconds
         return ProcessUsage({}, cpu_seconds, *byte_counts, benchmark_seconds)
