@@ -171,3 +171,19 @@ def test_p5_worker_with_frequent_short_pauses_keeps_its_work():
         if 0 in pool.selection.links and (selected_count := selected_count + 1) % 60 == 0:
             run_in_virtual_time(measure_wait(pool, HAND_OFF, reply_seconds=1.5))
     assert selected_count >= 1600
+
+
+def test_audit_behind_a_slow_transfer_has_its_own_deadline():
+    """A link sample or the payload of a probe takes 100 s, and nine peers can audit instead."""
+
+    async def measure_audit_wait():
+        link = pool.links[0]
+        lower_estimates(link)
+        link.timing.planned_speed = link.timing.speed
+        link.connection.call.return_value = asyncio.get_running_loop().create_future()
+        link.send_request(Done(), Done, RequestCost(RequestKind.TRANSFER, reply_size=10_000))
+        return await measure_wait(pool, AUDIT)
+
+    pool = create_pool(is_selected=False)
+    assert run_in_virtual_time(measure_audit_wait()) < 10
+    assert not pool.detector.get_record(0).backoff_end

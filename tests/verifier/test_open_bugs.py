@@ -1,6 +1,5 @@
 """Open bugs of the scheduler and of large stages. All times are virtual."""
 
-import asyncio
 import gc
 import weakref
 from types import SimpleNamespace
@@ -9,14 +8,12 @@ from unittest import mock
 import pytest
 import torch
 
-from stagewise.protocol.base import Done, RequestError
+from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import Forward, WeightsChunk
 from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES, estimate_stage_sizes
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.scheduling import replica_feed
-from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 from stagewise.worker.session import Session
-from tests.verifier.test_deadlines import AUDIT, create_pool, lower_estimates, measure_wait
 from tests.verifier.test_pool import LARGE_MODEL, OpenPool
 from tests.verifier.test_scheduling import create_harness
 
@@ -47,22 +44,6 @@ def test_repeated_old_weights_error_gets_few_full_downloads(monkeypatch):
         monkeypatch.setattr(Session, "_execute_batch", deny_weights)
         harness.run_steps(20)
     assert sum(isinstance(item, WeightsChunk) and not item.offset for item in requests) <= 3
-
-
-@mark_open_bug("only the oldest request of a worker has a deadline")
-def test_audit_behind_a_slow_transfer_has_its_own_deadline():
-    """A link sample or the payload of a probe takes 100 s, and nine peers can audit instead."""
-
-    async def measure_audit_wait():
-        link = pool.links[0]
-        lower_estimates(link)
-        link.timing.planned_speed = link.timing.speed
-        link.connection.call.return_value = asyncio.get_running_loop().create_future()
-        link.send_request(Done(), Done, RequestCost(RequestKind.TRANSFER, reply_size=10_000))
-        return await measure_wait(pool, AUDIT)
-
-    pool = create_pool(is_selected=False)
-    assert run_in_virtual_time(measure_audit_wait()) < 10
 
 
 @mark_open_bug("only the next attempt releases the older replicas")

@@ -54,6 +54,7 @@ class Deadlines:
                             self._pool.update_typical_overheads()
                             are_overheads_current = True
                         self._check_deadline(link)
+                        self._check_blocked_audits(link)
 
     def drain_delays(self) -> None:
         """Call it once for each attempt."""
@@ -126,6 +127,15 @@ class Deadlines:
             kind = link.pending[0].cost.kind.name
             logger.info("worker %d is late: %s after %.2f s", link.worker_id, kind, waited_seconds)
             self._abandon_link(link, can_pause=True)
+
+    def _check_blocked_audits(self, link: WorkerLink) -> None:
+        """A link sample or a probe may take as long as its uplink needs, so it gives no failure."""
+        pool, request = self._pool, link.pending[0] if link.pending else None
+        if request is None or request.has_deadline or request.is_abandoned or pool.is_active(link):
+            return
+        seconds = request.load.uplink - link.waited_seconds
+        if seconds > self._timeout_seconds and link.is_awaited and pool.can_replace(link):
+            link.abandon_requests()
 
     def _abandon_link(self, link: WorkerLink, can_pause: bool) -> None:
         """Peers take over at once. Only the replies show a pause or a slower link."""

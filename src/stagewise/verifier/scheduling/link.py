@@ -38,6 +38,8 @@ RATE_TOLERANCE = 0.1
 # This part of a worker's queued audits may wait at its device, which then computes while a delta
 # or a slow reply is in transit. Hand-offs wait as long, so only a stage that lags gets many.
 EARLY_AUDIT_FRACTION = 1 / 32
+PENDING_AUDIT_RATIO = 3
+"""This many times as many may be unanswered: their digests also wait behind parts of uploads."""
 # A reply may exceed the requested size by this much, so that a wrong size still gives a strike and
 # a task error fits.
 MAX_REPLY_SIZE_RATIO, REPLY_OVERHEAD_BYTES = 2, 16 * 1024
@@ -391,7 +393,7 @@ class WorkerLink:
         if not (pending_count and all(map(is_paced, islice(self._queues[key], 1)))):
             return -math.inf
         early_count = EARLY_AUDIT_FRACTION * len(self._queues[key]) if key is Queue.AUDITS else 0
-        if pending_count >= MAX_PENDING_BULK_COUNT + early_count:
+        if pending_count >= MAX_PENDING_BULK_COUNT + PENDING_AUDIT_RATIO * early_count:
             return math.inf
         early_seconds = early_count and self._compute_early_seconds(early_count)
         return self._pacer.get_idle_time(PACED_RESOURCES[key], early_seconds)
