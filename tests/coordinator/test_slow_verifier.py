@@ -4,7 +4,9 @@ import functools
 
 import pytest
 
-from stagewise.protocol.records import Assignment
+from stagewise.coordinator.slowness import SlownessMonitor
+from stagewise.protocol.performance import Performance, ResourceSample
+from stagewise.protocol.records import Assignment, Placement
 from stagewise.protocol.trusted import Probe
 from stagewise.testing.harness.run import Harness
 from stagewise.transport.link import LinkProfile
@@ -241,3 +243,27 @@ def test_restarted_verifier_does_not_interrupt_the_steps():
         machine.start_process()
         run_for_seconds(harness, OBSERVATION_SECONDS)
         assert len(moves) == 1 and not get_warnings(harness)
+
+
+def test_busiest_verifier_of_a_saturated_machine_is_not_slow():
+    """The fractions resemble those on one core that all nodes and two busy loops share."""
+    monitor = SlownessMonitor()
+    placements = [Placement(f"verifier-{index}", None) for index in range(STAGE_COUNT)]
+    for number in range(20):
+        performances = {
+            placement.owner: Performance(
+                number,
+                late_fraction,
+                paused_fraction,
+                ResourceSample(1 - late_fraction, 0.9),
+                ResourceSample(1.0, 0.1),
+                1.0,
+                1.0,
+                {},
+            )
+            for placement, (late_fraction, paused_fraction) in zip(
+                placements, [(0.5, 0.09), (0.7, 0.32), (0.65, 0.16)], strict=True
+            )
+        }
+        monitor.update(performances, placements)
+        assert monitor.get_slowness("verifier-1") is None

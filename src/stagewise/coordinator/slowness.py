@@ -159,8 +159,10 @@ class SlownessMonitor:
         speeds = rates if congestion >= MIN_UTILIZATIONS["link"] else max_rates
         processor, disk = performance.processor, performance.disk
         paused_fraction = performance.paused_fraction
+        # On a saturated machine all verifiers are late, and the busiest one also seems to pause.
+        late_fraction = max(paused_fraction, performance.late_fraction)
         return {
-            "pauses": _Sample((1 - paused_fraction,), paused_fraction, paused_fraction),
+            "pauses": _Sample((1 - paused_fraction,), late_fraction, paused_fraction),
             "processor": _Sample(
                 (processor.speed,), processor.utilization, processor.probe_seconds
             ),
@@ -206,7 +208,8 @@ def _compare_samples(
     probe_seconds = statistics.median_high(sample.probe_seconds for sample in others)
     max_probe_seconds = max(own.probe_seconds / MIN_GAIN, MIN_GAIN * probe_seconds)
     if resource == "pauses":
-        return Slowness(name, resource, own.speeds[0], max_probe_seconds)
+        slowness = Slowness(name, resource, own.speeds[0], max_probe_seconds)
+        return slowness if slowness.weight >= MIN_UTILIZATIONS[resource] else None
     speeds = map(statistics.median_low, zip(*(sample.speeds for sample in others), strict=True))
     relative_speed = max(
         own_speed / speed if 0 < speed < math.inf else 1.0

@@ -33,8 +33,10 @@ class Performance(msgspec.Struct, frozen=True):
     """The measurements of one period, which lasts about one step."""
 
     period_number: int
+    late_fraction: float
+    """The time in which the event loop was late, beyond what the process's own work explains."""
     paused_fraction: float
-    """The time in which the whole process did not run, in stretches too long for a scheduler's."""
+    """The time in which the whole process did not run for longer than a scheduler's turn."""
     processor: ResourceSample
     disk: ResourceSample
     peak_sent_rate: float

@@ -123,6 +123,16 @@ class _Period:
         self.peak_received_rate = max(self.peak_received_rate, received_rate)
         self.benchmark_seconds = min(self.benchmark_seconds, usage.benchmark_seconds)
 
+    def compute_late_fraction(self) -> float:
+        """Lateness beyond the process's own CPU time is a pause, or another program's use."""
+        return max(0.0, self.late_tick_count / self.tick_count - self.cpu_seconds / self.seconds)
+
+    def compute_processor_sample(self) -> ResourceSample:
+        late_fraction = self.compute_late_fraction()
+        seconds = self.benchmark_seconds / max(1 - late_fraction, 1 / self.tick_count)
+        utilization = min(1.0, late_fraction + self.cpu_seconds / self.seconds)
+        return ResourceSample(1 / seconds, utilization, seconds)
+
 
 class PerformanceMeter:
     """No measurement depends on the size of a stage, or on what its workers do."""
@@ -165,8 +175,9 @@ class PerformanceMeter:
                 period.add_sample(previous, usage, seconds)
             self.performance = Performance(
                 period_number,
+                period.compute_late_fraction(),
                 period.paused_seconds / period.seconds,
-                _compute_processor_sample(period),
+                period.compute_processor_sample(),
                 self._compute_disk_sample(
                     disk.byte_count - byte_count, disk.get_busy_seconds() - busy_seconds
                 ),
@@ -206,12 +217,3 @@ class PerformanceMeter:
             busy_seconds / period.seconds,
             period.disk_probe_seconds if is_probed else previous.probe_seconds,
         )
-
-
-def _compute_processor_sample(period: _Period) -> ResourceSample:
-    """Lateness beyond the process's own CPU time is a pause, or another program's use."""
-    late_fraction = period.late_tick_count / period.tick_count
-    cpu_fraction = min(1.0, period.cpu_seconds / period.seconds)
-    available_fraction = max(1 - max(0.0, late_fraction - cpu_fraction), 1 / period.tick_count)
-    seconds = period.benchmark_seconds / available_fraction
-    return ResourceSample(1 / seconds, max(late_fraction, cpu_fraction), seconds)
