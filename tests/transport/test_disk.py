@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 
-from stagewise.transport.direct_io import BLOCK_BYTES
+from stagewise.transport.direct_io import BLOCK_BYTES, WRITE_BYTES
 from stagewise.transport.disk import SystemDisk
 
 
@@ -28,7 +28,9 @@ def test_files_are_written_listed_read_and_deleted(tmp_path):
 
 
 @pytest.mark.parametrize("has_direct_io", [True, False])
-@pytest.mark.parametrize("size", [BLOCK_BYTES - 1, BLOCK_BYTES, 2 * BLOCK_BYTES + 4097])
+@pytest.mark.parametrize(
+    "size", [BLOCK_BYTES - 1, BLOCK_BYTES, WRITE_BYTES - 1, WRITE_BYTES, 2 * WRITE_BYTES + 4097]
+)
 def test_large_files_keep_their_content(tmp_path, monkeypatch, size, has_direct_io):
     async def generate_chunks():
         for offset in range(0, size, 3_000_001):
@@ -51,10 +53,10 @@ def test_large_files_keep_their_content(tmp_path, monkeypatch, size, has_direct_
 
 def test_large_file_is_written_where_the_file_system_prefers_larger_blocks(tmp_path, monkeypatch):
     def open_file(path, mode="r", buffering=-1, **options):
-        return open(path, mode, BLOCK_BYTES if buffering < 0 else buffering, **options)
+        return open(path, mode, WRITE_BYTES if buffering < 0 else buffering, **options)
 
     monkeypatch.setattr("stagewise.files.open", open_file, raising=False)
-    content = random.Random(0).randbytes(2 * BLOCK_BYTES + 1)
+    content = random.Random(0).randbytes(2 * WRITE_BYTES + 1)
     asyncio.run(SystemDisk(tmp_path).write_files({"blob": content}))
     assert (tmp_path / "blob").read_bytes() == content
 

@@ -24,8 +24,9 @@ from stagewise.transport.connection import MIN_BYTES_PER_TICK
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_verifier_addresses
 
-CHUNK_WINDOW = 8
-"""Chunk requests in flight: 32 MiB fills 10 Gbit/s at a round trip of 27 ms."""
+CHUNK_WINDOW = 24
+"""Chunk requests in flight: 96 MiB fills 10 Gbit/s at a round trip of 80 ms, which includes the
+turns of two busy event loops."""
 CHUNK_CHANNELS = tuple(f"blob-chunks-{index}" for index in range(4))
 """A connection has one thread, and waits for a turn of the busy event loop after each frame."""
 CHUNK_TIMEOUT_SECONDS = PROGRESS_TIMEOUT_SECONDS / 3

@@ -14,6 +14,8 @@ from stagewise.protocol.parts import Buffer, map_memory
 
 BLOCK_BYTES = 4 << 20
 """Direct I/O needs aligned offsets, sizes and addresses, so it transfers only whole blocks."""
+WRITE_BYTES = 4 * BLOCK_BYTES
+"""After each system call, the thread waits for the interpreter lock."""
 
 _spare_blocks: list[memoryview] = []
 
@@ -30,7 +32,7 @@ class BlockWriter:
     def append_bytes(self, content: Buffer) -> None:
         data = memoryview(content)
         while len(data):
-            rest = self._block[self.size % BLOCK_BYTES :]
+            rest = self._block[self.size % WRITE_BYTES :]
             count = min(len(rest), len(data))
             rest[:count], data = data[:count], data[count:]
             self.size += count
@@ -40,10 +42,9 @@ class BlockWriter:
 
     def flush_rest(self) -> None:
         self._set_direct_mode(False)
-        self.file.write(self._block[: self.size % BLOCK_BYTES])
+        self.file.write(self._block[: self.size % WRITE_BYTES])
 
     def _set_direct_mode(self, is_direct: bool) -> None:
-        """After each system call, the thread waits for the interpreter lock."""
         if is_direct != self._is_direct:
             _set_direct_mode(self.file, is_direct)
             self._is_direct = is_direct
@@ -57,7 +58,7 @@ def open_block_writer(file: BinaryIO) -> Iterator[BlockWriter]:
 
 def write_content(file: BinaryIO, content: Buffer) -> None:
     """Write all of a new file."""
-    if len(content) < BLOCK_BYTES:
+    if len(content) < WRITE_BYTES:
         file.write(content)
         return
     with open_block_writer(file) as writer:
@@ -72,7 +73,7 @@ def read_range(file: BinaryIO, offset: int, size: int) -> bytes:
         return file.read(size)
     _set_direct_mode(file, True)
     with _borrow_block() as block:
-        return block[: os.preadv(file.fileno(), [block], offset)].tobytes()
+        return block[: os.preadv(file.fileno(), [block[:size]], offset)].tobytes()
 
 
 @contextlib.contextmanager
@@ -80,7 +81,7 @@ def _borrow_block() -> Iterator[memoryview]:
     try:
         block = _spare_blocks.pop()
     except IndexError:
-        block = memoryview(map_memory(BLOCK_BYTES))
+        block = memoryview(map_memory(WRITE_BYTES))
     try:
         yield block
     finally:

@@ -25,7 +25,7 @@ MIN_BYTES_PER_SECOND = 100.0
 MIN_LATENCY_SECONDS = 0.005
 # Shorter bulk requests gain nothing in the queue model, and cost the verifier processor time.
 MIN_SLICE_SECONDS = 0.04
-MAX_PART_COUNT = 256
+MAX_PART_COUNT = 128
 """Of one transfer. A busy verifier measures low rates, and more parts would make it busier."""
 DEADLINE_RATIO = 1.5
 """A request may take this multiple of its predicted duration."""
