@@ -5,11 +5,9 @@ their threads would outnumber the cores and wait for each other at every barrier
 therefore limits those libraries to one thread, and splits a large operation into independent tasks.
 """
 
-import contextlib
 import contextvars
 import functools
 import os
-import sys
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, TypeVar
@@ -21,8 +19,6 @@ PARALLEL_MIN_ELEMENTS = 1 << 22
 TASKS_PER_THREAD = 4
 """With more than one, a thread that shares its core does not delay the whole operation."""
 BACKGROUND_THREAD_COUNT = 3
-BACKGROUND_NICENESS = 5
-"""Muon fills all cores for seconds, and would leave the event loop half of one."""
 
 Result = TypeVar("Result")
 
@@ -48,15 +44,7 @@ def get_thread_count() -> int:
 @functools.cache
 def _get_executor(process_id: int, thread_count: int, name: str = "task") -> ThreadPoolExecutor:
     """Concurrent operations share one queue. A forked process needs its own threads."""
-    return ThreadPoolExecutor(thread_count, name, None if name == "task" else _lower_priority)
-
-
-def _lower_priority() -> None:
-    """Only on Linux does each thread have its own niceness. A new one inherits its creator's."""
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError):
-            niceness = os.getpriority(os.PRIO_PROCESS, os.getpid()) + BACKGROUND_NICENESS
-            os.setpriority(os.PRIO_PROCESS, 0, niceness)
+    return ThreadPoolExecutor(thread_count, name)
 
 
 def run_in_background(function: Callable[[], Result]) -> Future[Result]:
