@@ -5,6 +5,7 @@ for the passes that the verifier's scheduler expects. The trusted nodes' links s
 """
 
 import asyncio
+import itertools
 import random
 from collections.abc import Awaitable
 
@@ -13,7 +14,7 @@ from stagewise.deployment.planning.roofline import Scenario, compute_roofline
 from stagewise.model.layout import StageLayout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Message
-from stagewise.transport.link import draw_worker_link
+from stagewise.transport.link import LinkProfile, draw_worker_link
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 from stagewise.worker.costs import count_pass_flops
 
@@ -29,9 +30,17 @@ def compute_omitted_path_seconds(config: RunConfig) -> float:
     return roofline.path_seconds / stage_count * (WHOLE_STAGE_COUNT - 1)
 
 
+def draw_link(config: RunConfig, worker_index: int) -> LinkProfile:
+    return draw_worker_link(config.local, random.Random(f"{config.training.seed}/{worker_index}"))
+
+
 def plan_step(config: RunConfig) -> dict:
-    """Return what `stagewise plan` calculates for these links and the whole pipeline."""
-    roofline = compute_roofline(config, Scenario(config.model.stage_count), config.training.seed)
+    """Return what `stagewise plan` calculates if all stages of the pipeline have these links."""
+    indices = itertools.cycle(range(config.local.workers_per_stage))
+    scenario = Scenario(
+        config.model.stage_count, draw_link=lambda *_: draw_link(config, next(indices))
+    )
+    roofline = compute_roofline(config, scenario, config.training.seed)
     omitted_seconds = roofline.path_seconds * (WHOLE_STAGE_COUNT / config.model.stage_count - 1)
     roofline = roofline._replace(latency_seconds=roofline.latency_seconds + omitted_seconds)
     return {
@@ -60,11 +69,10 @@ def count_passes(request: Message) -> int:
 
 
 class WorkerTiming:
-    """One worker, with the link that `stagewise plan` draws for it. Rates are in bytes a second."""
+    """One worker's link and device. Rates are in bytes a second."""
 
     def __init__(self, config: RunConfig, layout: StageLayout, worker_index: int) -> None:
-        key = f"{config.training.seed}/worker-{layout.stage_index}-{worker_index}"
-        link = draw_worker_link(config.local, random.Random(key))
+        link = draw_link(config, worker_index)
         self.uplink = round(link.uplink_bits_per_second / 8)
         self.downlink = round(link.downlink_bits_per_second / 8)
         self.pass_seconds = count_pass_flops(layout) / 1e9 / config.local.worker_gflops
