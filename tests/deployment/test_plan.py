@@ -31,6 +31,13 @@ def test_totals_follow_from_the_step():
     )
 
 
+def test_duration_includes_the_larger_deltas_of_the_ramp():
+    options = "--set=training.step_count=500", "--verifier-mbit=1000"
+    # Both have one step in flight, and only the ramp has deltas of two passes.
+    expected = create_plan(*options, "--set=training.max_steps_in_flight=1")["days"]
+    assert create_plan(*options)["days"] > 1.1 * expected
+
+
 @pytest.mark.parametrize(
     ("options", "limit", "remedy"),
     [

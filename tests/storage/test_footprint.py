@@ -1,14 +1,28 @@
 """The needs of a stage follow the present run, and verifiers on one machine share its memory."""
 
-from stagewise.config import ClusterConfig, RunConfig, TrainingConfig
+import pytest
+import torch
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import (
+    ClusterConfig,
+    CompressionConfig,
+    ModelConfig,
+    RunConfig,
+    TrainingConfig,
+)
 from stagewise.coordinator.placement import ClusterView, place_stages
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.deployment.planning.requirements import estimate_requirements
+from stagewise.detection.gross.hand_offs import HandOffTest
+from stagewise.detection.uploads.checksum import UploadChecksum
+from stagewise.model.layout import create_layout
 from stagewise.protocol.records import Enrolment, Placement
 from stagewise.protocol.trusted import Capacity
 from stagewise.storage.footprint import (
     PROCESS_BYTES,
     Footprint,
+    estimate_channel_bytes,
     estimate_current_footprints,
     estimate_footprint,
     estimate_min_footprints,
@@ -37,6 +51,26 @@ def test_estimate_covers_the_measured_peak_of_a_7b_verifier():
     footprint = estimate_footprint(config, 15, 30, 0)
     # The objects of this stage take 30.1 GB. Those of the benchmark took 28.7, and its peak 30.9.
     assert (PROCESS_BYTES + footprint.memory_bytes) / GIGABYTE >= 30.1 * 30.9 / 28.7
+
+
+@pytest.mark.parametrize(("stage_index", "peak_gigabytes"), [(1, 28.0), (15, 29.5)])
+def test_estimate_covers_the_measured_peaks_with_ten_auditors(stage_index, peak_gigabytes):
+    overrides = ["compression.weight_gradient=int2", "training.step_count=9"]
+    footprint = estimate_footprint(
+        load_config(preset="7b", overrides=overrides), stage_index, 30, 0
+    )
+    assert (PROCESS_BYTES + footprint.memory_bytes) / GIGABYTE >= peak_gigabytes
+
+
+@pytest.mark.parametrize("stage_index", [0, 1, 15])
+def test_estimate_covers_the_copies_of_an_attempts_checks(stage_index):
+    model = ModelConfig(hidden_size=512, intermediate_size=512, vocabulary_size=1000)
+    codecs = StageCodecs(create_layout(model, stage_index), CompressionConfig())
+    weights = torch.zeros(codecs.layout.parameter_count)
+    copies = [*HandOffTest(codecs, weights)._tables.values()]
+    copies += 2 * [*UploadChecksum(codecs, weights, 0)._weights.values()]
+    size = sum(array.nbytes for array in copies)
+    assert estimate_channel_bytes(codecs.layout) == pytest.approx(size, rel=0.01)
 
 
 def test_verifiers_on_one_machine_do_not_each_count_its_memory():

@@ -7,10 +7,11 @@ from stagewise.adversaries.base import WithheldResultError
 from stagewise.adversaries.engine import AttackingEngine
 from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection import worker_states
-from stagewise.detection.gross.hand_offs import CHANNEL_COUNT, HandOffTest
+from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.limits import FeatureSamples
 from stagewise.detection.state import decode_state
 from stagewise.detection.worker_states import BACKOFF_FACTOR
+from stagewise.model.checked_channels import HAND_OFF_CHANNEL_COUNT
 from stagewise.protocol.worker import Backward, Forward, LinkSample, Tensors
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
@@ -170,7 +171,7 @@ class ScaledLaterChannels:
     reviewer, max_strike_count = "honest", 1
 
     def corrupt_activation(self, output, context):
-        output[..., CHANNEL_COUNT:] *= 1000
+        output[..., HAND_OFF_CHANNEL_COUNT:] *= 1000
         return output
 
 

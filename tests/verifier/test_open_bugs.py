@@ -10,22 +10,15 @@ import torch
 
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import Forward, WeightsChunk
-from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES, estimate_stage_sizes
+from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.scheduling import replica_feed
 from stagewise.worker.session import Session
-from tests.verifier.test_pool import LARGE_MODEL, OpenPool
 from tests.verifier.test_scheduling import create_harness
 
 
 def mark_open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@mark_open_bug("the estimate omits the fractional widths of `auto`")
-def test_memory_estimate_covers_the_largest_auto_upload():
-    pool = OpenPool(worker_count=1, model=LARGE_MODEL)
-    assert estimate_stage_sizes(pool.config, 1).upload >= max(pool.upload_sizes.values())
 
 
 @mark_open_bug("the verifier believes each `old_weights` error")

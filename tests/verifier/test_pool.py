@@ -12,6 +12,7 @@ from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import Ready
+from stagewise.storage.footprint import estimate_stage_sizes
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.scheduling.deadlines import Deadlines
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
@@ -273,3 +274,8 @@ def test_slower_workers_alternate_unless_that_cannot_make_up_for_their_uplink():
     counts = count_selections(OpenPool(18, LARGE_MODEL), uplinks, 6)
     assert counts.total() == 60
     assert (counts[930], counts[500], counts[400]) == (6, 3, 0)
+
+
+def test_memory_estimate_covers_the_largest_auto_upload():
+    pool = OpenPool(worker_count=1, model=LARGE_MODEL)
+    assert estimate_stage_sizes(pool.config, 1).upload >= max(pool.upload_sizes.values())

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from rich.filesize import decimal as format_bytes
 
 from stagewise.config import RunConfig
+from stagewise.model.checked_channels import count_checksum_channels, count_hand_off_channels
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.trusted import Capacity
 from stagewise.storage.ledger_state import LedgerState
@@ -45,8 +46,9 @@ FLOAT32_BYTES = 4
 STATE_TENSOR_COUNT = 4
 INITIAL_SNAPSHOT_FRACTION = 0.5
 """The moments of step 0 are zeros, which a snapshot omits."""
-HEAP_OVERHEAD = 0.1
-"""Freed memory that `malloc` retains. A 7B verifier's peak was 8% above the sum of its objects."""
+HEAP_OVERHEAD, HAND_OFF_HEAP_OVERHEAD = 0.03, 0.3
+"""Freed memory that stays allocated: relative to all objects, and also to the hand-offs, which
+fragment the heap. Fitted to the peaks of 7B verifiers in journal/interpreter-lock.md."""
 HOP_BYTES = 150
 """An upper bound for one microbatch at one stage, in the routes of a step."""
 
@@ -84,16 +86,23 @@ def estimate_upload_bytes(codec_name: str, layout: StageLayout) -> float:
     return estimate_payload_bytes(codec_name, layout.parameter_count) + component_bytes
 
 
-def estimate_stage_sizes(config: RunConfig, stage_index: int) -> StageSizes:
-    """With `compression.weight_gradient = "auto"`, an upload counts at its largest size."""
+def estimate_stage_sizes(
+    config: RunConfig, stage_index: int, delta_pass_count: int = 0
+) -> StageSizes:
+    """With `compression.weight_gradient = "auto"`, an upload counts at its largest size.
+
+    `delta_pass_count` is that of `compute_delta_pass_count`, which is positive during the ramp.
+    """
     model, compression = config.model, config.compression
-    parameter_count = create_layout(model, stage_index).parameter_count
-    codec_name: str = compression.weight_gradient
+    layout, codec_name = create_layout(model, stage_index), compression.weight_gradient
+    parameter_count = layout.parameter_count
+    upload = estimate_upload_bytes("int8" if codec_name == "auto" else codec_name, layout)
     if codec_name == "auto":
-        max_bits = 8 * MAX_AUTO_UPLOAD_BYTES / (1 + SCALE_OVERHEAD) / parameter_count
-        codec_name = next((f"int{bits}" for bits in (8, 4, 2) if bits <= max_bits), "int1")
+        upload = min(upload, max(MAX_AUTO_UPLOAD_BYTES, estimate_upload_bytes("int1", layout)))
     tensor = FLOAT32_BYTES * parameter_count
     delta = estimate_payload_bytes(compression.weights, parameter_count)
+    if delta_pass_count and compression.weights == "int0.5":
+        delta = delta_pass_count * estimate_payload_bytes("int1", parameter_count)
     gradient = estimate_payload_bytes("int8", parameter_count)
     if codec_name == "float32":
         gradient = 2 * tensor if config.optimizer.name == "muon" else tensor
@@ -102,7 +111,7 @@ def estimate_stage_sizes(config: RunConfig, stage_index: int) -> StageSizes:
         tensor=tensor,
         snapshot=STATE_TENSOR_COUNT * tensor,
         update=gradient + (0 if compression.weights == "float32" else delta),
-        upload=estimate_upload_bytes(codec_name, create_layout(model, stage_index)),
+        upload=upload,
         delta=delta,
         hand_offs=estimate_payload_bytes(compression.hand_off, value_count),
     )
@@ -134,6 +143,14 @@ def estimate_footprint(
     return Footprint(round(memory), round(disk))
 
 
+def estimate_channel_bytes(layout: StageLayout) -> float:
+    """Return what an attempt copies of the weights, for two checksums and the test of hand-offs."""
+    model, end_count = layout.model, layout.is_first + layout.is_last
+    checksum = count_checksum_channels(layout) * layout.parameter_count / model.hidden_size
+    table = count_hand_off_channels(layout) * model.vocabulary_size
+    return FLOAT32_BYTES * (2 * checksum + end_count * table)
+
+
 def _estimate_memory(config: RunConfig, stage_index: int, worker_count: int) -> float:
     layout, training = create_layout(config.model, stage_index), config.training
     sizes, depth = estimate_stage_sizes(config, stage_index), training.max_steps_in_flight
@@ -141,7 +158,8 @@ def _estimate_memory(config: RunConfig, stage_index: int, worker_count: int) -> 
     # An end stage copies its embedding or its head, and has hand-offs on one side only.
     table = FLOAT32_BYTES * config.model.vocabulary_size * config.model.hidden_size
     table //= 1 if table < MIN_LARGE_REPLICA_BYTES else 2
-    attempt = end_count * table + (2 - end_count) * sizes.hand_offs
+    attempt = end_count * table + (1 + HAND_OFF_HEAP_OVERHEAD) * (2 - end_count) * sizes.hand_offs
+    attempt += estimate_channel_bytes(layout)
     if sizes.tensor < MIN_LARGE_REPLICA_BYTES:
         attempt += sizes.tensor
     uploads = worker_count * sizes.upload

@@ -11,7 +11,7 @@ from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.planning.roofline import Roofline, Scenario, compute_roofline
 from stagewise.detection.auditor_count import count_usual_auditors, describe_collusion_risk
-from stagewise.training.schedule import compute_depth
+from stagewise.training.schedule import compute_delta_pass_count, compute_depth
 
 DEFAULT_TFLOPS = 15.0
 DEFAULT_HOSTILE_FRACTION = 0.1
@@ -56,8 +56,14 @@ def create_plan(config: RunConfig, scenario: Scenario) -> Plan:
         )
     roofline = _select_median_roofline(config, scenario)
     step_seconds = roofline.compute_step_seconds(depth)
+    step_counts = _count_steps(config)
+    rooflines = {0: roofline} | {
+        count: _select_median_roofline(config, scenario._replace(delta_pass_count=count))
+        for count in {pass_count for _, pass_count in step_counts if pass_count}
+    }
     total_seconds = sum(
-        count * roofline.compute_step_seconds(key) for key, count in _count_depths(config).items()
+        count * rooflines[pass_count].compute_step_seconds(step_depth)
+        for (step_depth, pass_count), count in step_counts.items()
     )
     limits = roofline.busy_seconds | {"latency": roofline.latency_seconds / depth}
     limits["uplinks"] = max(limits["uplinks"], limits.pop("upload_budget"))
@@ -111,12 +117,13 @@ def _compute_monthly_factor(step_seconds: float) -> float:
     return DAYS_PER_MONTH * SECONDS_PER_DAY / step_seconds / 1e12
 
 
-def _count_depths(config: RunConfig) -> Counter[int]:
-    """Return the number of steps, by their steps in flight. A long ramp is sampled."""
-    training, counts = config.training, Counter[int]()
+def _count_steps(config: RunConfig) -> Counter[tuple[int, int]]:
+    """Return the number of steps, by depth and delta pass count. A long ramp is sampled."""
+    training, counts = config.training, Counter[tuple[int, int]]()
     ramp_count = min(training.overlap_ramp_steps, training.step_count)
     stride = max(1, math.ceil(ramp_count / 10_000))
     for step in range(0, ramp_count, stride):
-        counts[compute_depth(training, step)] += min(stride, ramp_count - step)
-    counts[training.max_steps_in_flight] += training.step_count - ramp_count
+        key = compute_depth(training, step), compute_delta_pass_count(training, step)
+        counts[key] += min(stride, ramp_count - step)
+    counts[training.max_steps_in_flight, 0] += training.step_count - ramp_count
     return counts

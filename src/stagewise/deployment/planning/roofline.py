@@ -33,8 +33,8 @@ SMOOTHING_EXPONENT = 2.5
 RESULT_SIZE_RATIOS = {"int6": 0.6, "int8": 0.73}
 """Of a compressed result to an operand, for a new model. See docs/compression.md."""
 OPTIMIZER_PARAMETERS_PER_SECOND = 95e6
-PROCESS_BYTES_PER_SECOND = 1000e6
-"""Both are of one 7B verifier on 16 cores with AVX-512: its sum and optimizer, and what it sends
+PROCESS_BYTES_PER_SECOND = 1700e6
+"""Both are of one 7B verifier on cores with AVX-512: its sum and optimizer, and what it sends
 plus what it receives. See docs/performance.md. A scale model does not slow them down."""
 
 DrawLink = Callable[[LocalConfig, random.Random], LinkProfile]
@@ -57,6 +57,8 @@ class Scenario(NamedTuple):
     """Of a middle stage. Default: from `OPTIMIZER_PARAMETERS_PER_SECOND`."""
     process_bytes_per_second: float = PROCESS_BYTES_PER_SECOND
     draw_link: DrawLink = draw_worker_link
+    delta_pass_count: int = 0
+    """Positive during the ramp of the steps in flight, whose deltas and logs are larger."""
 
 
 class Roofline(NamedTuple):
@@ -82,7 +84,7 @@ class _Stage:
     def __init__(self, config: RunConfig, scenario: Scenario, index: int, seed: int) -> None:
         self._config, self._scenario = config, scenario
         self.layout = layout = create_layout(config.model, index)
-        self._sizes = estimate_stage_sizes(config, index)
+        self._sizes = estimate_stage_sizes(config, index, scenario.delta_pass_count)
         count = max(1, round(config.local.workers_per_stage * (1 - scenario.evicted_fraction)))
         # `stagewise local` draws the same links for `training.seed`.
         generators = (random.Random(f"{seed}/worker-{index}-{slot}") for slot in range(count))

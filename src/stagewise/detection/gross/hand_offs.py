@@ -9,12 +9,12 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.channels import copy_weight_channels, decode_channels
 from stagewise.detection.gross.limits import Feature, find_excesses, find_unusual_results
+from stagewise.model.checked_channels import count_hand_off_channels
 from stagewise.model.labels import get_token_ids, mark_counted
 from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME
 from stagewise.model.passes import FlatWeights
 from stagewise.protocol.worker import Operands
 
-CHANNEL_COUNT = 128
 MIN_ENERGY = 1e-60
 MIN_RELATIVE_ENERGY = 1e-12
 
@@ -35,7 +35,7 @@ class HandOffTest:
     def __init__(self, codecs: StageCodecs, weights: FlatWeights | None) -> None:
         """An end stage needs `weights`, unless its tasks have no limits."""
         self._codecs, self._layout = codecs, codecs.layout
-        self._channels = slice(0, min(CHANNEL_COUNT, self._layout.model.hidden_size))
+        self._channels = slice(0, count_hand_off_channels(self._layout))
         if weights is None:
             return
         names = EMBEDDING_NAME, HEAD_NAME, FINAL_NORM_NAME

@@ -24,12 +24,12 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.channels import copy_weight_channels, decode_channels
 from stagewise.detection.hand_offs.observation import Flag
+from stagewise.model.checked_channels import count_checksum_channels
 from stagewise.model.layout import StageLayout
 from stagewise.model.parameters import EMBEDDING_NAME, Role
 from stagewise.model.passes import FlatWeights
 from stagewise.model.reference import MIN_UNIT_ENERGY
 
-CHANNEL_COUNT = 64
 MIN_RELATIVE_GAIN = 0.25
 """The identity divides by the norms' gains. A channel with a smaller one is mostly codec noise."""
 UNDERFLOW_VARIANCE = 1e-20
@@ -79,15 +79,8 @@ class _Side(NamedTuple):
 def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
     """Return the integer codecs whose noise does not hide a doubled gradient, smallest first."""
     noise_factor = LAST_STAGE_NOISE_FACTOR if layout.is_last else 1
-    max_error = MAX_ERROR_PER_CHANNEL * _get_channel_count(layout) / noise_factor
+    max_error = MAX_ERROR_PER_CHANNEL * count_checksum_channels(layout) / noise_factor
     return tuple(name for name in INTEGER_CODECS if RELATIVE_ERRORS[name] <= max_error)
-
-
-def _get_channel_count(layout: StageLayout) -> int:
-    """The count doubles in a wide model, whose codecs are coarser, and again at the last stage."""
-    hidden_size = layout.model.hidden_size
-    count = CHANNEL_COUNT * 2 ** ((hidden_size >= 4 * CHANNEL_COUNT) + layout.is_last)
-    return min(count, hidden_size)
 
 
 class UploadChecksum:
@@ -96,7 +89,7 @@ class UploadChecksum:
     def __init__(self, codecs: StageCodecs, replica: FlatWeights, seed: int) -> None:
         """`seed` selects the channels. A worker that knows it can forge the others."""
         self._codecs, self._layout = codecs, codecs.layout
-        hidden_size, count = self._layout.model.hidden_size, _get_channel_count(self._layout)
+        hidden_size, count = self._layout.model.hidden_size, count_checksum_channels(self._layout)
         start = int(np.random.default_rng(seed).integers(hidden_size - count + 1))
         self._channel_count, self._channels = count, slice(start, start + count)
         self._block_size = select_gradient_block_size(self._layout)
