@@ -157,7 +157,7 @@ class FrameParser:
                 self._begin_frame(memoryview(self._partial), HEADER.size + size)
             else:
                 frame, self._partial, self._unfilled = self._partial, bytearray(), memoryview(b"")
-                if size >= MIN_TIMED_FRAME_BYTES:
+                if size >= MIN_TIMED_FRAME_BYTES and kind != FrameKind.SEGMENT:
                     timed_bytes = len(frame) - min(self._first_chunk_bytes, TLS_RECORD_BYTES)
                     self.rate_estimator.add_sample(timed_bytes, now - self._first_chunk_time)
                 yield kind, call_id, memoryview(frame)[HEADER.size :]
@@ -171,7 +171,7 @@ class FrameParser:
                 self._first_chunk_time = now
                 self._first_chunk_bytes = len(view)
                 return
-            if size >= MIN_TIMED_FRAME_BYTES:
+            if size >= MIN_TIMED_FRAME_BYTES and kind != FrameKind.SEGMENT:
                 self.rate_estimator.add_sample(size, 0.0)
             yield kind, call_id, view[HEADER.size : end]
             view = view[end:]
