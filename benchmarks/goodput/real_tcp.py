@@ -91,6 +91,14 @@ async def measure_seconds(awaitable) -> float:
     return round(time.monotonic() - start_time, 2)
 
 
+async def measure_idle_hand_off(link: WorkerLink) -> float:
+    times = []
+    for _ in range(7):
+        await asyncio.sleep(1)
+        times.append(await measure_seconds(send_forward(link)))
+    return statistics.median(times)
+
+
 async def run_verifier(host: SystemHost, options: argparse.Namespace) -> None:
     accepted = asyncio.get_running_loop().create_future()
     await host.network.listen(f"{VERIFIER_ADDRESS}:{PORT}", accepted.set_result)
@@ -99,21 +107,19 @@ async def run_verifier(host: SystemHost, options: argparse.Namespace) -> None:
     connection.max_frame_bytes, connection.handler = UPLOAD_SIZE, lambda notification: None
     typical.pass_seconds = count_pass_flops(LAYOUT) / DEVICE_FLOPS
     link = WorkerLink(0, connection, messages.Ready([], None, 0), typical)
-    start_time, hand_off_times = asyncio.get_running_loop().time(), []
+    start_time = asyncio.get_running_loop().time()
     await send_request(link, messages.DeltaPart(0, bytes(DELTA_SIZE)), RequestKind.TRANSFER)
     link.timing.record_download(DELTA_SIZE, start_time)
-    for _ in range(7):
-        await asyncio.sleep(1)
-        hand_off_times.append(await measure_seconds(send_forward(link)))
+    first_hand_off_seconds = await measure_idle_hand_off(link)
     start_cpu_seconds, start_loop_seconds = time.process_time(), time.thread_time()
     result = {
-        "idle_hand_off_seconds": statistics.median(hand_off_times),
         "step_seconds": [await measure_seconds(run_step(link)) for _ in range(options.steps)],
         "estimated_mbit": [round(8 * rate / MEGABIT) for rate in link.timing.speed[:2]],
         "cpu_seconds_per_step": round((time.process_time() - start_cpu_seconds) / options.steps, 2),
         "loop_seconds_per_step": round(
             (time.thread_time() - start_loop_seconds) / options.steps, 2
         ),
+        "idle_hand_off_seconds": [first_hand_off_seconds, await measure_idle_hand_off(link)],
         "connection_count": len(psutil.Process().net_connections("tcp")) - 1,
     }
     if connection.is_closed:

@@ -71,7 +71,7 @@ def force_striping() -> None:
     tls.CONGESTION_CONTROL = b"absent"
     tls._Channel._count_out_of_order_packets = lambda channel: next(counter)
     receiver.LOSS_INTERVAL_BYTES, sender.MIN_SPEEDUP = 2**40, 0.0
-    window.MIN_WINDOW_BYTES = MAX_STRIPE_COUNT * sender.BYTES_PER_STRIPE
+    sender.MIN_STRIPE_COUNT, window.MIN_WINDOW_BYTES = MAX_STRIPE_COUNT, REPLY_SIZE
 
 
 def main() -> None:

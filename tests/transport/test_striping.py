@@ -18,7 +18,7 @@ from stagewise.protocol.framing import (
 )
 from stagewise.protocol.worker import Hello, LinkSample, MeasureLink, Ready
 from stagewise.transport import tls
-from stagewise.transport.connection import Connection
+from stagewise.transport.connection import MAX_IDLE_TICKS, TICK_SECONDS, Connection
 from stagewise.transport.link import Link, LinkProfile
 from stagewise.transport.striping.format import MAX_SEQUENCE_SPAN, MAX_STRIPE_COUNT, OFFER
 from stagewise.transport.striping.receiver import (
@@ -144,7 +144,11 @@ async def test_packet_loss_without_bbr_adds_at_most_a_third_to_a_transfer():
     clean_seconds = await ModelPath(math.inf, has_loss=False).measure_seconds()
     path = await create_striped_path()
     assert await path.measure_seconds() <= 4 / 3 * clean_seconds
-    assert path.verifier.receive_bytes_per_second == pytest.approx(UPLINK_RATE, rel=0.2)
+    rates = []
+    for _ in range(10):
+        await path.measure_seconds(8)
+        rates.append(path.verifier.receive_bytes_per_second)
+    assert statistics.fmean(rates) == pytest.approx(UPLINK_RATE, rel=0.2)
 
 
 @in_virtual_time
@@ -177,6 +181,17 @@ async def test_slow_link_gets_few_stripes_and_a_short_queue():
         queue_seconds.append(path.idle_time - get_time())
     assert len(path.list_stripes()) <= 10
     assert statistics.median(queue_seconds) < 1.5 * ROUND_TRIP_SECONDS
+
+
+@in_virtual_time
+async def test_frame_after_an_idle_period_fits_a_shallow_queue():
+    path = await create_striped_path()
+    await asyncio.sleep(2)
+    task, queue_seconds = asyncio.create_task(fetch_samples(path.verifier, [10**6])), []
+    while not task.done():
+        await asyncio.sleep(0.001)
+        queue_seconds.append(path.idle_time - get_time())
+    assert max(queue_seconds) < ROUND_TRIP_SECONDS / 2
 
 
 @in_virtual_time
@@ -214,6 +229,15 @@ async def test_silent_stripe_delays_a_transfer_by_less_than_two_seconds():
     clean_seconds = await path.measure_seconds(16)
     path.list_stripes()[0].is_dropping = True
     assert await path.measure_seconds(16) < clean_seconds + 2
+
+
+@in_virtual_time
+async def test_primary_takes_over_before_silent_stripes_time_out():
+    path = await create_striped_path()
+    for stripe in path.list_stripes():
+        stripe.is_dropping = True
+    async with asyncio.timeout(0.8 * MAX_IDLE_TICKS * TICK_SECONDS):
+        await fetch_samples(path.verifier, [10**6])
 
 
 @in_virtual_time

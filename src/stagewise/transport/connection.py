@@ -288,8 +288,11 @@ class Connection:
         except FrameError as error:
             self.close(str(error))
 
-    def receive_segment(self, content: bytes | memoryview) -> None:
-        """Dispatch every message that the next segment completes, or raise `FrameError`."""
+    def receive_segment(self, content: bytes | memoryview, delay_seconds: float) -> None:
+        """Dispatch every message that the next segment completes, or raise `FrameError`.
+
+        Later segments have waited `delay_seconds` for it, which count for a frame that it begins.
+        """
         if self.is_closed:
             return
         parser = self._segment_parser = self._segment_parser or FrameParser(
@@ -299,7 +302,8 @@ class Connection:
         parser.rate_estimator = self._parser.rate_estimator
         self.received_byte_count += len(content)
         is_valid = len(content) == MAX_SEGMENT_BYTES
-        for kind, call_id, body in parser.parse_chunk(content, self._clock()):
+        arrival_time = self._clock() - (0.0 if parser.get_receive_buffer() else delay_seconds)
+        for kind, call_id, body in parser.parse_chunk(content, arrival_time):
             if kind >= FrameKind.STRIPE_OFFER:
                 raise FrameError(f"a segment contains a frame of kind {kind}")
             is_valid, self.receive_bytes_per_second = True, parser.estimate_bytes_per_second()

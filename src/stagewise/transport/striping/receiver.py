@@ -44,6 +44,8 @@ class SegmentReceiver:
         self.token = secrets.token_bytes(TOKEN_SIZE)
         self._early_segments: dict[int, bytes] = {}
         self._next_sequence = 0
+        self._gap_time = 0.0
+        """Since when `_early_segments` have waited for `_next_sequence`."""
         self._allowed_segment_count = MAX_COPIES_PER_SEGMENT * MAX_SEQUENCE_SPAN
         self.attach_connection(primary)
 
@@ -66,12 +68,16 @@ class SegmentReceiver:
         if self._allowed_segment_count < 0:
             raise FrameError(f"more than {MAX_COPIES_PER_SEGMENT} copies of each segment arrived")
         distance = add_sequence(sequence, -self._next_sequence)
+        now = asyncio.get_running_loop().time()
+        if not self._early_segments:
+            self._gap_time = now
         if distance == 0:
             content: bytes | memoryview | None = body
             while content is not None:
                 self._next_sequence = add_sequence(self._next_sequence, 1)
                 self._allowed_segment_count += MAX_COPIES_PER_SEGMENT
-                self.primary.receive_segment(content)
+                self.primary.receive_segment(content, now - self._gap_time)
+                self._gap_time = now
                 content = self._early_segments.pop(self._next_sequence, None)
         elif distance < MAX_SEQUENCE_SPAN:
             self._early_segments[sequence] = bytes(body)  # A view would retain its whole read.

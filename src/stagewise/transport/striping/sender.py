@@ -28,8 +28,9 @@ MAX_LOSSLESS_SECONDS = 120.0
 """The stripes close after this long without an offer."""
 STALL_SECONDS = 1.0
 """A segment that is in flight for longer is repeated on another stripe."""
-BYTES_PER_STRIPE = 2 * MAX_SEGMENT_BYTES
-"""Of the shared window. It is about the window of one connection at 0.1% loss."""
+TIMER_RESOLUTION_SECONDS = 0.001
+MIN_STRIPE_COUNT, BYTES_PER_STRIPE = 2, 48_000
+"""The latter is for each round trip. One connection carries about 56 KB at 0.1% loss."""
 
 
 @dataclass(eq=False, slots=True)
@@ -79,6 +80,8 @@ class StripeSender:
         self._lost = deque[_Segment]()
         """The unacknowledged segments that wait for another stripe."""
         self._next_sequence = self._acked_bytes = self._in_flight_bytes = 0
+        self._pacing_time = -math.inf
+        self._is_pacing = False
         self._is_ordered_after_primary = False
         primary.stripe_handler = functools.partial(self._handle_frame, None)
         primary.closed.add_done_callback(lambda _: self.stop_striping())
@@ -149,14 +152,14 @@ class StripeSender:
             self._add_stripes()
             await asyncio.sleep(STALL_SECONDS / 2)
             self._check_stall()
-            if not (self._stripes or self._dials):
+            if not self._dials and all(stripe.is_stalled for stripe in self._stripes):
                 break
         logger.debug("the stripes reached %.0f B/s", self._peak_rate)
         self.stop_striping()
 
     def _add_stripes(self) -> None:
-        needed_count = min(math.ceil(self._window.size / BYTES_PER_STRIPE) + 1, MAX_STRIPE_COUNT)
-        while self._dial_count < needed_count:
+        needed_count = MIN_STRIPE_COUNT + self._window.bytes_per_round_trip // BYTES_PER_STRIPE
+        while self._dial_count < min(needed_count, MAX_STRIPE_COUNT):
             self._dial_count += 1
             self._dials.add(task := asyncio.create_task(self._dial_stripe()))
             task.add_done_callback(self._dials.discard)
@@ -233,10 +236,24 @@ class StripeSender:
         return add_sequence(sequence, -next(iter(self._unacked), sequence)) < MAX_SEQUENCE_SPAN
 
     def _send_segments(self, was_blocked: bool) -> None:
-        """Each takes the stripe with the fewest bytes in flight, so a faster one gets more."""
+        if not self._is_pacing:
+            self._pacing_time = max(self._pacing_time, self._clock())
+            self._send_due_segments(was_blocked)
+
+    def _send_due_segments(self, was_blocked: bool) -> None:
+        """Each takes the stripe with the fewest bytes in flight, so a faster one gets more.
+
+        A late timer sends all that are due, so it does not lower the rate.
+        """
+        self._is_pacing = False
         stripes = [stripe for stripe in self._stripes if not stripe.is_stalled]
         while stripes and (self._lost or self._can_send_next()):
+            if (delay := self._pacing_time - self._clock()) > TIMER_RESOLUTION_SECONDS:
+                self._is_pacing = True
+                asyncio.get_running_loop().call_later(delay, self._send_due_segments, True)
+                return
             segment = self._lost.popleft() if self._lost else self._take_unsent()
+            self._pacing_time += segment.size / self._window.pacing_bytes_per_second
             segment.stripe = stripe = min(stripes, key=lambda item: item.in_flight_bytes)
             segment.send_time, segment.was_blocked = self._clock(), was_blocked
             segment.acked_bytes_at_send = self._acked_bytes

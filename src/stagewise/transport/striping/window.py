@@ -7,6 +7,10 @@ from stagewise.protocol.framing import MAX_SEGMENT_BYTES
 
 WINDOW_GAIN = 1.5
 """Relative to the bandwidth-delay product. The excess lets the rate grow, and bounds the queue."""
+PACING_GAIN = 1.25
+"""Relative to the delivery rate. Bursts of a whole window would overflow a shallow queue."""
+STARTUP_GAIN = 2.0
+"""Replaces both gains until there are `RATE_SAMPLE_COUNT` samples."""
 ACK_DELAY_SECONDS = 0.01
 """Allows for the event loops of both nodes."""
 MIN_WINDOW_BYTES = 2 * MAX_SEGMENT_BYTES
@@ -21,6 +25,8 @@ class SharedWindow:
 
     def __init__(self, min_bytes_per_second: float) -> None:
         self.size = MIN_WINDOW_BYTES
+        self.bytes_per_round_trip = 0.0
+        self.pacing_bytes_per_second = math.inf
         self._min_bytes_per_second = min_bytes_per_second
         self._round_trip_seconds = math.inf
         self._rates = deque[float](maxlen=RATE_SAMPLE_COUNT)
@@ -39,6 +45,9 @@ class SharedWindow:
         if was_blocked or sample > rate:
             self._rates.append(sample)
         self._round_trip_seconds = min(self._round_trip_seconds, seconds)
-        window_seconds = WINDOW_GAIN * self._round_trip_seconds + ACK_DELAY_SECONDS
-        size = window_seconds * max(sample, rate, self._min_bytes_per_second)
-        self.size = max(int(size), MIN_WINDOW_BYTES)
+        min_gain = STARTUP_GAIN if len(self._rates) < RATE_SAMPLE_COUNT else 0.0
+        window_seconds = max(min_gain, WINDOW_GAIN) * self._round_trip_seconds + ACK_DELAY_SECONDS
+        rate = max(sample, rate, self._min_bytes_per_second)
+        self.bytes_per_round_trip = rate * self._round_trip_seconds
+        self.size = max(int(window_seconds * rate), MIN_WINDOW_BYTES)
+        self.pacing_bytes_per_second = max(min_gain, PACING_GAIN) * rate
