@@ -104,6 +104,7 @@ class Flow:
             self._group.create_task(self._run_forward_pass())
             watching = self._group.create_task(self._rerouting.watch_links())
             passed = await self._run_pass(Direction.BACKWARD)
+            self._rerouting.release_delayed_shares()
             watching.cancel()
             for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.
                 task.cancel()

@@ -13,7 +13,7 @@ from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.scheduling.deadlines import MIN_GRACE_SECONDS, TIMER_SECONDS
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.timing import DEADLINE_RATIO, RequestCost, RequestKind
-from stagewise.verifier.work_items import WorkItem
+from stagewise.verifier.work_items import WorkItem, group_by_worker
 
 MAX_DELAY_RATIO = 2
 """A hand-off may wait for this multiple of the time that it would take on the median worker."""
@@ -51,6 +51,13 @@ class Rerouting:
             return False
         self._assigned_count = count
         return True
+
+    def release_delayed_shares(self) -> None:
+        """Call it at the end of the flow. Their uploads would wait, so they join those of peers."""
+        shares = self._shares
+        for share in group_by_worker(shares.work_items.values()):
+            if (link := share[0].link) in shares.active and self.approve_move(link, len(share)):
+                del shares.active.links[link.worker_id]
 
     def pop_superseded(self, work_items: Sequence[WorkItem]) -> bool:
         """Return whether their request has ended without a reply only to be repeated on a peer."""
