@@ -2,7 +2,8 @@
 
 The relative evidence of the detector assumes that a worker's tasks are drawn at random,
 independent of their content and of the upstream route. `Router` therefore fixes a secret order of
-workers in advance, and never picks "the next free worker".
+workers in advance, and never picks "the next free worker". It is skipped only while a worker's
+link has slowed down: see `attempt/rerouting.py`.
 """
 
 import heapq
