@@ -14,7 +14,7 @@ from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.scheduling.link import Queue
 from stagewise.verifier.scheduling.pool import WorkerPool
-from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.verifier.scheduling.timing import LATENCY_SAMPLE_COUNT, RequestCost, RequestKind
 from stagewise.verifier.tasks import StageTasks
 from tests.verifier.test_deadlines import AUDIT, create_pool, measure_wait
 from tests.verifier.test_link import FETCHES, RecordedLink
@@ -94,6 +94,35 @@ def test_peers_get_the_hand_offs_of_a_link_that_slows_down_in_an_attempt(
     harness.run_steps(3)
     assert [key for key, is_moved in outcomes if is_moved] == [link]
     assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
+
+
+def test_share_of_a_link_with_a_long_queue_joins_the_uploads_of_its_peers(
+    harness, links, monkeypatch
+):
+    worker, uploaders = harness.cluster.list_workers(0)[0], []
+    request_upload = StageTasks.request_upload
+
+    def record_upload(tasks, share, codec):
+        uploaders.append((tasks.attempt.number, share[0].link))
+        return request_upload(tasks, share, codec)
+
+    monkeypatch.setattr(StageTasks, "request_upload", record_upload)
+    monkeypatch.setattr(WorkerPool, "deactivate_link", lambda pool, link: None)
+    harness.run_steps(2)
+    link = links[find_worker_id(harness, worker)]
+    harness.run_until(lambda: link.last_admitted_attempt == 2)
+    scale_link(worker, "downlink_bits_per_second", 0.03)
+    harness.run_steps(3)
+    assert (1, link) in uploaders and (2, link) not in uploaders
+    assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
+
+
+def test_queued_hand_offs_do_not_lengthen_the_parts_of_an_upload():
+    timing = create_pool().links[0].timing
+    timing.round_trip_seconds = 0.05
+    for _ in range(LATENCY_SAMPLE_COUNT):
+        timing.record_reply(RequestCost(RequestKind.FORWARD), 0.01, 3.0, 0)
+    assert timing.compute_slice_size(1e6) <= 100_000
 
 
 @pytest.mark.parametrize("ratio", [0.75, 8])

@@ -25,6 +25,8 @@ MIN_BYTES_PER_SECOND = 100.0
 MIN_LATENCY_SECONDS = 0.005
 # Shorter bulk requests gain nothing in the queue model, and cost the verifier processor time.
 MIN_SLICE_SECONDS = 0.04
+MAX_SLICE_RATIO = 2
+"""Relative to a round trip and a forward pass."""
 MAX_PART_COUNT = 128
 """Of one transfer. A busy verifier measures low rates, and more parts would make it busier."""
 DEADLINE_RATIO = 1.5
@@ -198,7 +200,10 @@ class LinkTiming:
 
     def compute_slice_size(self, rate: float) -> int:
         """Return the bytes of a bulk request that takes one round trip at `rate` bytes a second."""
-        return max(MIN_TIMED_FRAME_BYTES, int(rate * max(MIN_SLICE_SECONDS, self.latency_seconds)))
+        # Behind long parts, every hand-off has a high latency, which must not lengthen the next.
+        max_seconds = MAX_SLICE_RATIO * (self.round_trip_seconds + self._typical.pass_seconds)
+        seconds = max(MIN_SLICE_SECONDS, min(self.latency_seconds, max_seconds))
+        return max(MIN_TIMED_FRAME_BYTES, int(rate * seconds))
 
     def compute_part_size(self, rate: float, total_size: int) -> int:
         """Like `compute_slice_size`, for a transfer of `total_size` bytes."""
