@@ -69,9 +69,11 @@ class SyntheticEngine:
     def _execute_request(self, request: Message) -> tuple[float, Message]:
         match request:
             case messages.Forward(microbatches=keys):
-                return len(keys), self._create_results(request)
+                self.counter.add_forward(request.attempt, keys)
+                return 0, self._create_results(request)
             case messages.Backward(microbatches=keys):
-                return messages.BACKWARD_PASS_COUNT * len(keys), self._create_results(request)
+                self.counter.add_backward(request.attempt, keys)
+                return 0, self._create_results(request)
             case messages.Audit():
                 return self._run_audit(request)
             case messages.FetchUpload():

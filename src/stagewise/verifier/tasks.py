@@ -71,6 +71,14 @@ class LateReply(NamedTuple):
     reply: Tensors | Results
 
 
+class _SentTask(NamedTuple):
+    link: WorkerLink
+    work_items: Sequence[WorkItem]
+    request: Forward[Any] | Backward[Any]
+    origin: Origin
+    reply: asyncio.Future[Tensors | None]
+
+
 class StageTasks:
     """Sends tasks on the weights of one attempt.
 
@@ -101,6 +109,8 @@ class StageTasks:
         """The microbatches of each worker's backward passes since its last upload, in order."""
         self._trained: dict[int, set[int]] = defaultdict(set)
         """By worker ID, the microbatches whose weight gradient it has had the operands for."""
+        self._early_tasks: dict[WorkItem, _SentTask] = {}
+        """The backward passes that were sent, but not requested yet."""
         self._compressed_size = self._decompressed_size = 0
         self.hand_off_host = select_hand_off_host(host, codecs)
         self.on_late_reply: Callable[[LateReply], None] = lambda _: None
@@ -194,28 +204,26 @@ class StageTasks:
             self._select_limits(work_items, Direction.FORWARD),
             list_operand_digests(work_items, Direction.FORWARD),
         )
+        task = self._send_hand_offs(work_items, request)
         if self.codecs.layout.is_last:
             self._record_operands([work for work in work_items if not work.is_held_out])
-        return await self._request_results(work_items, Direction.FORWARD, request)
+            self._send_early_backward(work_items)
+        return await self._receive_results(task)
 
     async def request_backward(self, work_items: Sequence[WorkItem]) -> bool:
         """Like `request_forward`, for work items whose forward pass this worker runs first."""
-        request = Backward(
-            self.attempt,
-            [work.microbatch for work in work_items],
-            [work.output_gradient for work in work_items],
-            self._select_result_format(work_items[0].link),
-            self._select_limits(work_items, Direction.BACKWARD),
-            list_operand_digests(work_items, Direction.FORWARD, Direction.BACKWARD),
-        )
-        self._summed[work_items[0].link] += request.microbatches
-        self._record_operands(work_items)
-        return await self._request_results(work_items, Direction.BACKWARD, request)
+        early = (self._early_tasks.pop(work, None) for work in work_items)
+        tasks = [task for task in early if task and task.link is work_items[0].link]
+        sent = {work for task in tasks for work in task.work_items}
+        if others := [work for work in work_items if work not in sent]:
+            tasks.append(self._send_backward(others))
+        return all([await self._receive_results(task) for task in tasks])
 
     def request_takeover(self, work_items: Sequence[WorkItem]) -> None:
         """Prepare a new worker for the next task of `work_items`. If this fails, so does that."""
         link = work_items[0].link
         size = self.count_bulk_microbatches(link)
+        self._discard_early_tasks(work_items)
         self._taken_over_microbatches.update(work.microbatch for work in work_items)
         for start in range(0, len(work_items), size):
             part = work_items[start : start + size]
@@ -298,28 +306,60 @@ class StageTasks:
             return ResultFormat.RESIDUAL
         return ResultFormat.PAYLOAD
 
-    async def _request_results(
+    def _send_early_backward(self, work_items: Sequence[WorkItem]) -> None:
+        """The last stage needs no output gradient, so `Backward` can directly follow `Forward`.
+
+        A large stage's worker then need not repeat the forward pass. Its tasks have one microbatch.
+        """
+        self._discard_early_tasks(work_items)
+        if len(work_items) == 1 and not work_items[0].is_held_out:
+            self._early_tasks[work_items[0]] = self._send_backward(work_items, is_early=True)
+
+    def _discard_early_tasks(self, work_items: Sequence[WorkItem]) -> None:
+        """A new forward pass replaces the worker's backward pass."""
+        for work in work_items:
+            self._early_tasks.pop(work, None)
+
+    def _send_backward(self, work_items: Sequence[WorkItem], is_early: bool = False) -> _SentTask:
+        request = Backward(
+            self.attempt,
+            [work.microbatch for work in work_items],
+            [work.output_gradient for work in work_items],
+            self._select_result_format(work_items[0].link),
+            self._select_limits(work_items, Direction.BACKWARD),
+            list_operand_digests(work_items, Direction.FORWARD, Direction.BACKWARD),
+        )
+        self._summed[work_items[0].link] += request.microbatches
+        self._record_operands(work_items)
+        return self._send_hand_offs(work_items, request, is_early)
+
+    def _send_hand_offs(
         self,
         work_items: Sequence[WorkItem],
-        direction: Direction,
         request: Forward[Any] | Backward[Any],
-    ) -> bool:
+        is_early: bool = False,
+    ) -> _SentTask:
         link, count, codecs = work_items[0].link, len(work_items), self.codecs
         origin, has_digests = self.get_origin(link), request.result_format is ResultFormat.DIGEST
         kind, size = RequestKind.BACKWARD, codecs.input_gradient_size
-        if direction is Direction.FORWARD:
+        if isinstance(request, Forward):
             kind, size = RequestKind.FORWARD, codecs.output_size
         reply_size = count * (DIGEST_SIZE if has_digests else size)
-        cost = RequestCost(kind, request.get_payload_size(), reply_size, count)
+        cost = RequestCost(kind, request.get_payload_size(), reply_size, count, int(is_early))
 
         def report_late_reply(reply: Tensors | Results) -> None:
-            if not self._is_probe:
+            has_output = all(Direction.FORWARD in work.results for work in work_items)
+            if not self._is_probe and (has_output or isinstance(request, Forward)):
                 self.on_late_reply(LateReply(self, link, work_items, request, origin, reply))
 
-        reply = await self.send_task(link, request, Tensors, cost, None, report_late_reply)
-        for work in work_items:
-            work.may_have_late_reply |= reply is None and link.is_overdue
-        return await self.record_results(work_items, request, origin, reply)
+        reply = self.send_task(link, request, Tensors, cost, None, report_late_reply)
+        return _SentTask(link, work_items, request, origin, reply)
+
+    async def _receive_results(self, task: _SentTask) -> bool:
+        reply = await task.reply
+        for work in task.work_items:
+            work.may_have_late_reply |= reply is None and task.link.is_overdue
+        return await self.record_results(task.work_items, task.request, task.origin, reply)
 
     async def record_results(
         self,

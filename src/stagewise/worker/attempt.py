@@ -8,7 +8,6 @@ from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.model.executor import StageExecutor
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.worker import (
-    BACKWARD_PASS_COUNT,
     ENCODING_PASS_COUNT,
     AddGradient,
     Backward,
@@ -52,7 +51,7 @@ class WorkerAttempt:
 
     def run_forward(self, keys: list[int], inputs: list[bytes], labels: list[bytes]) -> list[bytes]:
         self.share_size += len(keys)
-        self._counter.pass_count += len(keys)
+        self._counter.add_forward(id(self), keys)
         with self._replace_passes(keys):
             for key, operands in zip(keys, _pair_operands(inputs, labels), strict=True):
                 self._forward_operands[key] = operands
@@ -63,7 +62,7 @@ class WorkerAttempt:
         return results
 
     def run_backward(self, keys: list[int], output_gradients: list[bytes]) -> list[bytes]:
-        self._counter.pass_count += BACKWARD_PASS_COUNT * len(keys)
+        self._counter.add_backward(id(self), keys)
         with self._replace_passes(keys):
             for key in keys:
                 self._operand_digests.pop(key, None)

@@ -5,8 +5,10 @@ save its intermediate tensors, so that a scale model pays for the repeated passe
 """
 
 import dataclasses
+from collections.abc import Hashable
 
 from stagewise.model.layout import StageLayout
+from stagewise.protocol.worker import BACKWARD_PASS_COUNT
 
 WEIGHT_GRADIENT_PASS_COUNT = 3
 """The weight gradient is part of the backward pass. It is repeated after a drop."""
@@ -17,6 +19,16 @@ SELF_TEST_PASS_COUNT = 0.1
 @dataclasses.dataclass
 class PassCounter:
     pass_count: float = 0
+    _latest_forward: object = None
+
+    def add_forward(self, attempt_key: Hashable, keys: list[int]) -> None:
+        self.pass_count += len(keys)
+        self._latest_forward = attempt_key, keys, self.pass_count
+
+    def add_backward(self, attempt_key: Hashable, keys: list[int]) -> None:
+        """The executor keeps the tensors of its latest forward pass, if that had one microbatch."""
+        is_reused = self._latest_forward == (attempt_key, keys[:1], self.pass_count)
+        self.pass_count += BACKWARD_PASS_COUNT * len(keys) - is_reused
 
 
 def count_pass_flops(layout: StageLayout) -> int:

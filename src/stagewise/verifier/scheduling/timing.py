@@ -77,10 +77,11 @@ class RequestCost(NamedTuple):
     request_size: int = 0
     reply_size: int = 0
     microbatch_count: int = 1
+    reused_pass_count: int = 0
 
     def count_passes(self) -> int:
         fixed_pass_count, pass_count = PASS_COUNTS[self.kind]
-        return fixed_pass_count + self.microbatch_count * pass_count
+        return fixed_pass_count + self.microbatch_count * pass_count - self.reused_pass_count
 
 
 class Peak(NamedTuple):
