@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import Audit, FetchUpload, Operands
+from stagewise.protocol.worker import Audit, FetchUpload, Operands, WeightGradient
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.attempt import share_check
@@ -17,6 +17,7 @@ from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.scheduling.link import Queue
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.worker.uploads import AuditedUploads
 from tests.testing.test_collusion import assert_no_damage, get_worker_ids
 from tests.verifier.test_deadlines import lower_estimates
 from tests.verifier.test_link import RecordedLink
@@ -214,3 +215,11 @@ def test_withheld_upload_is_not_fetched_from_a_slow_auditor(monkeypatch):
     monkeypatch.setattr(share_check, "start_audit", mock.Mock())
     monkeypatch.setattr(share_check, "UploadTransfer", create_transfer)
     assert run_in_virtual_time(measure_fetch_seconds()) < 3600
+
+
+def test_auditor_releases_last_the_upload_that_it_is_sending():
+    uploads, attempt = AuditedUploads(max_size=8), AttemptId(1, 0, 0)
+    for seed in range(4):
+        uploads.add_upload(attempt, seed, WeightGradient(memoryview(b"abcd")))
+        part = uploads.fetch_upload(FetchUpload(attempt, 0, 3, 1, True), False)
+        assert bytes(part.payload) == b"d"

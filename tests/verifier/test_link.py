@@ -249,11 +249,12 @@ def test_deltas_behind_a_link_sample_are_no_backlog():
     assert asyncio.run(count_deltas()) == 1
 
 
-def test_spare_part_precedes_only_the_uploads_of_later_attempts():
-    async def list_attempt_numbers(spare_number):
+def test_spare_part_precedes_only_the_uploads_of_later_attempts_unless_it_is_urgent():
+    async def list_attempt_numbers(spare_number, is_urgent=False):
         link, attempt = RecordedLink(), AttemptId(1, spare_number, 0)
-        parts = [FetchUpload(attempt, 1, offset, 1) for offset in range(2)]
+        parts = [FetchUpload(attempt, 1, offset, 1, is_audited=True) for offset in range(2)]
         transfer = mock.Mock(attempt_number=spare_number, predict_remaining_seconds=lambda: 1.0)
+        transfer.is_urgent = is_urgent
         transfer.request_spare_part = lambda _: (
             parts and link.send_bulk([parts.pop()], Queue.UPLOADS)
         )
@@ -265,3 +266,5 @@ def test_spare_part_precedes_only_the_uploads_of_later_attempts():
     own = [(1, 0)] * 3
     assert asyncio.run(list_attempt_numbers(0)) == [own[0], (0, 1), (0, 1), *own[1:]]
     assert asyncio.run(list_attempt_numbers(1)) == [*own, (1, 1), (1, 1)]
+    assert asyncio.run(list_attempt_numbers(1, True)) == [own[0], (1, 1), (1, 1), *own[1:]]
+    assert asyncio.run(list_attempt_numbers(2, True)) == [*own, (2, 1), (2, 1)]

@@ -61,6 +61,8 @@ def test_peers_repeat_an_upload_that_no_auditor_holds(monkeypatch):
 
 def test_p1_wrong_bytes_of_an_auditor_give_it_a_strike_and_are_not_used(monkeypatch):
     def send_zeros(uploads, request, checks_digest):
+        if request.attempt.number != ATTEMPT_NUMBER:
+            return fetch_upload(uploads, request, checks_digest)
         if size := len(fetch_upload(uploads, request, False).payload):
             senders.add(uploads)
         return WeightGradient(memoryview(bytes(size)))

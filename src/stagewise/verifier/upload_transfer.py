@@ -1,7 +1,7 @@
 """Fetches the bytes of a claimed upload from its claimant, and from the auditors that share them.
 
 An auditor with the claimed digest has computed the same bytes. It takes over parts from the end of
-the claimant's queue, unless it has an upload of its own that is as old.
+the claimant's queue, unless it has an upload of its own that is as old and the claimant is on time.
 The parts of a sender that has become slow move to the others.
 See journal/shared-uploads.md and journal/replaced-senders.md.
 """
@@ -19,7 +19,7 @@ from stagewise.protocol.worker import FetchUpload, WeightGradient, compute_diges
 from stagewise.verifier.audits.balancer import compute_check_seconds, is_restart_faster
 from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
-from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.verifier.scheduling.timing import DEADLINE_RATIO, RequestCost, RequestKind
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import UploadClaim
 
@@ -31,10 +31,10 @@ _Reply = asyncio.Future[WeightGradient | None]
 def is_repetition_faster(
     pool: WorkerPool, claim: UploadClaim, missing_size: int, senders: Iterable[WorkerLink]
 ) -> bool:
-    """Compare `senders` with a typical peer that takes over the share, and is audited again."""
+    """Compare `senders` with a typical peer that takes over the share. Its audit runs meanwhile."""
     peers = (link for link in pool.links.values() if link.worker_id != claim.worker_id)
     uplink = statistics.median_low([link.timing.uplink for link in peers] or [math.inf])
-    seconds = pool.upload_sizes[claim.upload_format.codec] / uplink + pool.flow_seconds
+    seconds = pool.upload_sizes[claim.upload_format.codec] / uplink
     rate = sum(link.timing.uplink for link in senders)
     return not rate or is_restart_faster(pool, seconds, missing_size / rate)
 
@@ -62,6 +62,12 @@ class UploadTransfer:
         self.expects_auditors = False
         """While it is set, the transfer outlasts a failure of `source`."""
         self.has_source_failed = False
+
+    @property
+    def is_urgent(self) -> bool:
+        """`source` has failed or slowed down, and auditors soon release their copies."""
+        is_slow = DEADLINE_RATIO * self._source.timing.uplink < self._planned_uplink
+        return is_slow or self.has_source_failed
 
     def add_auditor(self, link: WorkerLink) -> None:
         self._auditors.append(link)
@@ -167,7 +173,8 @@ class UploadTransfer:
                 self._request_part(target, part)
 
     def _predict_arrival(self, link: WorkerLink, size: int) -> float:
-        timing, size = link.timing, size + link.count_earlier_bytes(self.attempt_number)
+        timing, is_audited = link.timing, link.worker_id != self._claim.worker_id
+        size += link.count_earlier_bytes(self.attempt_number, is_audited)
         seconds = size / min(timing.uplink, timing.deadline_speed.uplink) + timing.latency_seconds
         return (
             link.predict_wait_seconds()

@@ -37,6 +37,7 @@ class AuditedUploads:
         key = request.attempt, request.seed
         if (upload := self._uploads.get(key)) is None:
             return WeightGradient(memoryview(b""))
+        self._uploads[key] = self._uploads.pop(key)  # It is needed, so release it last.
         if request.offset + request.size >= len(upload.payload):
             self._pinned_keys.discard(key)
         elif not request.offset:

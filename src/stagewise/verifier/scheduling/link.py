@@ -71,6 +71,10 @@ class SpareTransfer(Protocol):
 
     attempt_number: int
 
+    @property
+    def is_urgent(self) -> bool:
+        """Whether it precedes the worker's own upload of the same attempt."""
+
     def predict_remaining_seconds(self) -> float:
         """Return the time that its claimant needs for the parts that are not requested yet."""
 
@@ -286,10 +290,10 @@ class WorkerLink:
         earlier = dropwhile(lambda request: request.result not in results, parts)
         return sum(request.cost.reply_size for request in earlier)
 
-    def count_earlier_bytes(self, attempt_number: int) -> int:
+    def count_earlier_bytes(self, attempt_number: int, is_audited: bool) -> int:
         """Return the size of the queued parts of uploads that precede a new one of this attempt."""
-        queue = self._queues[Queue.UPLOADS]
-        earlier = takewhile(lambda request: _get_attempt_number(request) <= attempt_number, queue)
+        queue, rank = self._queues[Queue.UPLOADS], (attempt_number, not is_audited)
+        earlier = takewhile(lambda request: _get_part_rank(request) <= rank, queue)
         return sum(request.cost.reply_size for request in earlier)
 
     def withdraw_last_part(
@@ -333,8 +337,8 @@ class WorkerLink:
             return
         queue = self._queues[request.queue]
         index = len(queue)
-        if isinstance(message := request.message, FetchUpload):  # Attempts end in order.
-            while index and _get_attempt_number(queue[index - 1]) > message.attempt.number:
+        if isinstance(message := request.message, FetchUpload):
+            while index and _get_part_rank(queue[index - 1]) > _get_part_rank(request):
                 index -= 1
         elif isinstance(message, Audit):
             index = _find_audit_index(queue, message.attempt.number)
@@ -367,8 +371,9 @@ class WorkerLink:
     def _list_due_transfers(self) -> list[SpareTransfer]:
         """Return the spare transfers that precede the queued parts of uploads."""
         queue = self._queues[Queue.UPLOADS]
-        number = _get_attempt_number(queue[0]) if queue else math.inf
-        return [item for item in self._spare_transfers if item.attempt_number < number]
+        rank = _get_part_rank(queue[0]) if queue else (math.inf, False)
+        transfers = self._spare_transfers
+        return [item for item in transfers if (item.attempt_number, not item.is_urgent) < rank]
 
     def _request_spare_part(self, now: float) -> None:
         """The new request advances the queues too, and must find no other transfer to start."""
@@ -377,7 +382,8 @@ class WorkerLink:
             self._spare_transfers,
             [],
         )
-        due.sort(key=lambda item: (item.attempt_number, -item.predict_remaining_seconds()))
+        due.sort(key=lambda item: -item.predict_remaining_seconds())
+        due.sort(key=lambda item: (item.attempt_number, not item.is_urgent))
         for transfer in takewhile(lambda item: not item.request_spare_part(self), due):
             transfers.remove(transfer)
         self._spare_transfers += transfers
@@ -493,6 +499,11 @@ class WorkerLink:
 def _get_attempt_number(request: Request) -> int:
     message = request.message
     return message.attempt.number if isinstance(message, FetchUpload | Audit) else -1
+
+
+def _get_part_rank(request: Request) -> tuple[int, bool]:
+    """Attempts end in order, and a worker keeps a peer's upload for less time than its own."""
+    return _get_attempt_number(request), not getattr(request.message, "is_audited", False)
 
 
 def _find_audit_index(queue: deque[Request], attempt_number: float) -> int:
