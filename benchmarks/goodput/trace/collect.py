@@ -3,10 +3,10 @@
 python -m benchmarks.goodput.trace.collect RUN_DIRECTORY OUTPUT.json.xz
 """
 
+import argparse
 import collections
 import itertools
 import lzma
-import sys
 from pathlib import Path
 
 import msgspec
@@ -113,7 +113,14 @@ def collect_trace(directory: Path) -> MachineTrace:
     )
 
 
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_directory", type=Path)
+    parser.add_argument("output_path", type=Path)
+    options = parser.parse_args()
+    content = msgspec.json.encode(collect_trace(options.run_directory))
+    options.output_path.write_bytes(lzma.compress(content, preset=2))
+
+
 if __name__ == "__main__":
-    run_directory, output_path = map(Path, sys.argv[1:])
-    content = msgspec.json.encode(collect_trace(run_directory))
-    output_path.write_bytes(lzma.compress(content, preset=2))
+    main()
