@@ -5,7 +5,7 @@ import functools
 import pytest
 
 from stagewise.coordinator.slowness import SlownessMonitor
-from stagewise.protocol.performance import Performance, ResourceSample
+from stagewise.protocol.performance import Performance, ResourceSample, TrafficSample
 from stagewise.protocol.records import Assignment, Placement
 from stagewise.protocol.trusted import Probe
 from stagewise.testing.harness.run import Harness
@@ -257,8 +257,8 @@ def test_busiest_verifier_of_a_saturated_machine_is_not_slow():
                 paused_fraction,
                 ResourceSample(1 - late_fraction, 0.9),
                 ResourceSample(1.0, 0.1),
-                1.0,
-                1.0,
+                TrafficSample(1.0, 1.0),
+                TrafficSample(1.0, 1.0),
                 {},
             )
             for placement, (late_fraction, paused_fraction) in zip(

@@ -5,6 +5,7 @@ journal/slow-verifiers.md has the rejected designs.
 """
 
 import math
+import operator
 import statistics
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
@@ -26,6 +27,8 @@ MIN_SLOWDOWNS: dict[Resource, float] = {"processor": 3, "disk": 3, "link": 2}
 """Against the median owner. Equal processors differ by up to 2, through SMT and clock scaling."""
 MIN_GAIN = 2
 """Of the verifier that takes over, in speed and in utilization."""
+PERMANENT_CONGESTION = 0.9
+"""Only a direction with a steady rate can cause it, so the bursts of the other do not count."""
 MIN_TOTAL_WEIGHT, RESOURCE_WEIGHT = 1.2, 0.6
 """A period is about one step, and a move costs about three, so brief slowness is tolerated: the
 weights of consecutive periods must add up to the first. That of pauses is their fraction."""
@@ -153,10 +156,14 @@ class SlownessMonitor:
         if len(performance.delayed_probe_fractions) == 1:  # The queue may be the peer's.
             [peer] = performance.delayed_probe_fractions
             congestion = max(0.0, congestion - self._compute_congestion(peer))
-        rates = performance.peak_sent_rate, performance.peak_received_rate
+        directions = performance.sent, performance.received
+        rates = tuple(direction.peak_rate for direction in directions)
         max_rates = self._max_rates[name] = tuple(map(max, rates, self._max_rates.get(name, rates)))
         # Without a queue, a rate is only a lower bound on the link's capacity.
         speeds = rates if congestion >= MIN_UTILIZATIONS["link"] else max_rates
+        are_steady = [mean >= MIN_UTILIZATIONS["link"] * peak for mean, peak in directions]
+        if congestion >= PERMANENT_CONGESTION and any(are_steady):
+            speeds = tuple(map(operator.mul, rates, are_steady))
         processor, disk = performance.processor, performance.disk
         paused_fraction = performance.paused_fraction
         # On a saturated machine all verifiers are late, and the busiest one also seems to pause.

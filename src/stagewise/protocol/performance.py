@@ -29,6 +29,13 @@ class ResourceSample(msgspec.Struct, frozen=True, array_like=True):
     """The duration of a fixed operation, which a standby measures too. 0 if there is none."""
 
 
+class TrafficSample(NamedTuple):
+    """One direction of all connections in one period, in bytes per second."""
+
+    mean_rate: float
+    peak_rate: float
+
+
 class Performance(msgspec.Struct, frozen=True):
     """The measurements of one period, which lasts about one step."""
 
@@ -39,8 +46,7 @@ class Performance(msgspec.Struct, frozen=True):
     """The time in which the whole process did not run for longer than a scheduler's turn."""
     processor: ResourceSample
     disk: ResourceSample
-    peak_sent_rate: float
-    peak_received_rate: float
-    """Both in bytes per second, for all connections together."""
+    sent: TrafficSample
+    received: TrafficSample
     delayed_probe_fractions: dict[str, float]
     """By linked verifier, the fraction of the period in which probes to it waited in a queue."""

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import itertools
 import math
+import statistics
 from collections import Counter
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
 from stagewise.protocol.parts import Buffer
-from stagewise.protocol.performance import Performance, ProcessUsage, ResourceSample
+from stagewise.protocol.performance import Performance, ProcessUsage, ResourceSample, TrafficSample
 from stagewise.transport.host import Disk, Host
 
 TICK_SECONDS = 0.0437
@@ -103,8 +104,8 @@ class _Period:
     delayed_tick_counts: Counter[str] = field(default_factory=Counter)
     cpu_seconds: float = 0.0
     paused_seconds: float = 0.0
-    peak_sent_rate: float = 0.0
-    peak_received_rate: float = 0.0
+    sent_rates: list[float] = field(default_factory=list)
+    received_rates: list[float] = field(default_factory=list)
     benchmark_seconds: float = math.inf
     disk_probe_seconds: float = math.inf
 
@@ -117,10 +118,8 @@ class _Period:
         ]
         core_seconds = usage.core_cpu_seconds - previous.core_cpu_seconds
         self.cpu_seconds += max([core_seconds, *thread_seconds])
-        sent_rate = (usage.sent_bytes - previous.sent_bytes) / seconds
-        received_rate = (usage.received_bytes - previous.received_bytes) / seconds
-        self.peak_sent_rate = max(self.peak_sent_rate, sent_rate)
-        self.peak_received_rate = max(self.peak_received_rate, received_rate)
+        self.sent_rates.append((usage.sent_bytes - previous.sent_bytes) / seconds)
+        self.received_rates.append((usage.received_bytes - previous.received_bytes) / seconds)
         self.benchmark_seconds = min(self.benchmark_seconds, usage.benchmark_seconds)
 
     def compute_late_fraction(self) -> float:
@@ -181,8 +180,8 @@ class PerformanceMeter:
                 self._compute_disk_sample(
                     disk.byte_count - byte_count, disk.get_busy_seconds() - busy_seconds
                 ),
-                period.peak_sent_rate,
-                period.peak_received_rate,
+                TrafficSample(statistics.fmean(period.sent_rates), max(period.sent_rates)),
+                TrafficSample(statistics.fmean(period.received_rates), max(period.received_rates)),
                 {
                     name: period.delayed_tick_counts[name] / period.tick_count
                     for name in self._get_probe_delays()
