@@ -107,7 +107,11 @@ def test_stored_run_takes_another_verifier_after_its_first_start(run_directory, 
         base=run_directory.read_config(),
     )
     with LocalCluster(run_directory.path, config) as cluster:
-        cluster.wait_until(lambda status: status.stages[1].backup == "verifier-2")
+        status = cluster.wait_until(lambda status: status.state == "training")
+        cluster.wait_for_steps(status.committed_step_count + 1)
+        cluster.stop_node("verifier-1")
+        status = cluster.wait_until(lambda status: status.stages[1].owner == "verifier-2")
+        cluster.wait_for_steps(status.committed_step_count + 1)
 
 
 def test_stored_run_exports_its_committed_weights(run_directory, tmp_path):

@@ -4,6 +4,7 @@ import functools
 
 import pytest
 
+from stagewise.coordinator.lost_time import LostTimeMeter
 from stagewise.coordinator.slowness import SlownessMonitor
 from stagewise.protocol.performance import Performance, ResourceSample, TrafficSample
 from stagewise.protocol.records import Assignment, Placement
@@ -78,6 +79,11 @@ def slow_down_processor(machine):
     add_cpu_time()
 
 
+def slow_down_processor_and_steps(machine):
+    slow_down_processor(machine)
+    slow_down_disk(machine)
+
+
 def saturate_processor(machine):
     slow_down_processor(machine)
     machine.compute_seconds /= 10
@@ -103,10 +109,9 @@ def get_warnings(harness):
     ("slow_down", "index", "resource"),
     [
         (throttle_process, 1, "process"),
-        (throttle_process, BACKUP_INDEX, "process"),
+        (functools.partial(throttle_process, period_seconds=1.5), BACKUP_INDEX, "process"),
         (functools.partial(throttle_process, running_fraction=0.6), 1, "process"),
-        (functools.partial(throttle_process, period_seconds=0.04), 1, "processor"),
-        (slow_down_processor, 1, "processor"),
+        (slow_down_processor_and_steps, 1, "processor"),
         (slow_down_disk, 1, "disk"),
         (slow_down_disk, BACKUP_INDEX, "disk"),
         (slow_down_link, 1, "link"),
@@ -144,6 +149,26 @@ def test_no_stage_moves_for_more_work_or_for_slowness_that_delays_nothing():
         verifiers[1].disk.latency_seconds *= 10
         run_for_seconds(harness, OBSERVATION_SECONDS)
         assert not moves and not get_warnings(harness)
+
+
+def test_stages_leave_a_verifier_that_is_slow_from_the_start():
+    with create_harness() as harness:
+        throttle_process(harness.cluster.verifiers[1])
+        harness.run_steps(20)
+        assert "verifier-1" not in list_holders(harness)
+
+
+@pytest.mark.parametrize(
+    "slow_down", [slow_down_processor, functools.partial(throttle_process, period_seconds=0.04)]
+)
+def test_slow_processor_that_delays_no_step_keeps_its_stage(slow_down):
+    with create_harness() as harness:
+        moves = record_moves(harness)
+        slow_down(harness.cluster.verifiers[1])
+        run_for_seconds(harness, 2 * OBSERVATION_SECONDS)
+        assert not moves
+        [warning] = harness.get_status().warnings
+        assert warning.startswith("verifier-1 is slow: its processor") and warning.endswith("speed")
 
 
 def test_no_stage_moves_if_its_workers_fill_the_link():
@@ -267,3 +292,14 @@ def test_busiest_verifier_of_a_saturated_machine_is_not_slow():
         }
         monitor.update(performances, placements)
         assert monitor.get_slowness("verifier-1") is None
+
+
+def test_wait_for_another_stage_is_no_loss_of_a_slow_verifier():
+    meter = LostTimeMeter()
+    placements = [Placement(f"verifier-{index}", None) for index in range(2)]
+    for step_count in range(3):
+        meter.advance_time(1.0, placements, step_count, 1.0, [0, 1], {})
+    for name in ("verifier-0", "verifier-1"):
+        meter.record_slowness(name)
+    meter.advance_time(10.0, placements, 2, 1.0, [0], {})
+    assert meter.has_lost_move_cost("verifier-0") and not meter.has_lost_move_cost("verifier-1")

@@ -306,6 +306,9 @@ class Attempt:
         # Until the audits explain the removals, the previous refusal says more.
         return None if self._has_too_few else self.refusal
 
+    def list_awaited_stages(self) -> list[int]:
+        return list(self._caller.pending_requests)
+
     def describe_wait(self) -> Stall:
         return self._caller.describe_wait(asyncio.get_running_loop().time() - self.start_time)
 

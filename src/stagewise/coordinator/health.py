@@ -9,12 +9,15 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from stagewise.coordinator.forwarding import LinkForwarder
+from stagewise.coordinator.lost_time import LostTimeMeter
 from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers
 from stagewise.coordinator.slowness import Slowness, SlownessMonitor
+from stagewise.coordinator.throughput import estimate_step_seconds
 from stagewise.coordinator.worker_access import WorkerAccessMonitor
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Placement
 from stagewise.protocol.trusted import Capacity, Poll, VerifierReport
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import Peers
 
 Result = TypeVar("Result")
@@ -90,12 +93,13 @@ class HealthMonitor:
         """The failed links of which the run needs both ends."""
         self.can_exclude: Callable[[Collection[str]], bool] = lambda names: True
         """Whether all stages can leave these verifiers."""
-        self.placements: Sequence[Placement] = ()
-        self.plan_placements: Callable[[], Sequence[Placement]] = lambda: self.placements
+        self._placements: Sequence[Placement] = ()
+        self.plan_placements: Callable[[], Sequence[Placement]] = lambda: self._placements
         """Returns the placements that follow from `get_view`."""
-        self.step_seconds: float | None = None
+        self._step_seconds: float | None = None
         """The usual step time."""
         self._slowness = SlownessMonitor()
+        self._lost_time = LostTimeMeter()
         self._slow_holders: dict[str, Slowness] = {}
         """The slow verifiers that count as failed, until their stages have moved."""
         self._worker_access = WorkerAccessMonitor(WORKER_ACCESS_TIMEOUT_COUNT * failover_seconds)
@@ -128,6 +132,20 @@ class HealthMonitor:
             await self._changed.wait()
         return result
 
+    def record_progress(self, state: LedgerState, awaited_stages: Collection[int]) -> None:
+        """Call it every `POLL_SECONDS`, with the stages for which the oldest attempt waits."""
+        self._placements = state.placements
+        self._step_seconds = estimate_step_seconds(state.recent_steps)
+        stages = (item for report in self.get_reports() for item in report.stages.items())
+        self._lost_time.advance_time(
+            POLL_SECONDS,
+            state.placements,
+            state.committed_step_count,
+            self._step_seconds,
+            awaited_stages,
+            {index: stage.usage for index, stage in stages if stage.usage},
+        )
+
     def get_report(self, name: str) -> VerifierReport | None:
         return self._verifiers[name].report
 
@@ -148,7 +166,7 @@ class HealthMonitor:
         if (fault := self.find_fault(name)) is not None:
             return fault
         failure, slowness = self._verifiers[name].failure, self._slowness.get_slowness(name)
-        if slowness and self._is_holder(name):
+        if slowness and self._lost_time.has_lost_move_cost(name):
             return f"{slowness.describe()}, and no faster verifier can take over"
         return failure or (slowness and slowness.describe())
 
@@ -186,7 +204,7 @@ class HealthMonitor:
         failed.sort(key=lambda name: -self._verifiers[name].seconds_since_failure)
         slow_names = filter(self._slowness.get_slowness, reports)
         failed += [name for name in slow_names if not (name in failed or self._is_holder(name))]
-        owners = {placement.owner for placement in self.placements}
+        owners = {placement.owner for placement in self._placements}
         for slowness in self._slow_holders.values():
             standbys = [name for name in reports if name not in failed and name not in owners]
             failed += [name for name in standbys if not self._slowness.is_faster(name, slowness)]
@@ -274,7 +292,7 @@ class HealthMonitor:
         self._unreachable_peers = excluded
 
     def _is_holder(self, name: str) -> bool:
-        return any(name in placement.holders for placement in self.placements)
+        return any(name in placement.holders for placement in self._placements)
 
     def _exclude_slow_holders(self) -> None:
         """An exclusion refuses the open attempts. That ends the load, and so must not end it."""
@@ -283,16 +301,19 @@ class HealthMonitor:
             for name, health in self._verifiers.items()
             if health.report and health.report.performance and not self._find_machine_fault(name)
         }
-        # Before the first steps, the verifiers load and store their stages at different times.
-        self._slowness.update(performances, self.placements if self.step_seconds else ())
+        self._slowness.update(performances, self._placements)
         slow_names = [name for name, health in self._verifiers.items() if health.slowness]
         previous, self._slow_holders = self._slow_holders, {}
         for name in filter(self._is_holder, self._verifiers):
-            if slowness := previous.get(name) or self._slowness.get_slowness(name):
+            if self._slowness.was_slow(name):
+                self._lost_time.record_slowness(name)
+            is_costly = self._lost_time.has_lost_move_cost(name) or name not in performances
+            slowness = self._slowness.get_slowness(name) if is_costly else None
+            if slowness := previous.get(name) or slowness:
                 self._slow_holders[name] = slowness
                 planned = self.plan_placements()
                 if not self._slowness.is_improvement(
-                    slowness, self.placements, planned, slow_names
+                    slowness, self._placements, planned, slow_names
                 ):
                     del self._slow_holders[name]
 
@@ -342,7 +363,7 @@ class HealthMonitor:
                 elif health.failure is None:
                     health.backoff_seconds = min(2 * health.backoff_seconds, MAX_BACKOFF_SECONDS)
                 if slowness:
-                    seconds = SLOW_BACKOFF_STEP_COUNT * (self.step_seconds or 0.0)
+                    seconds = SLOW_BACKOFF_STEP_COUNT * (self._step_seconds or 0.0)
                     seconds = min(seconds, MAX_BACKOFF_SECONDS)
                     health.backoff_seconds = max(health.backoff_seconds, seconds)
                 health.failure, health.seconds_since_failure = failure, 0.0
@@ -385,7 +406,7 @@ class HealthMonitor:
             start_time = loop.time()
             poll = Poll(
                 self.activity,
-                self.step_seconds or 0.0,
+                self._step_seconds or 0.0,
                 self._slowness.delays_workers(name),
                 self._slowness.get_utilization(name),
             )

@@ -33,7 +33,6 @@ from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.coordinator.snapshots import create_release, find_due_adoption
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
 from stagewise.coordinator.strikes import StrikeRecorder
-from stagewise.coordinator.throughput import estimate_step_seconds
 from stagewise.coordinator.window import AttemptWindow
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import (
@@ -478,8 +477,9 @@ class Leader:
         while True:
             await asyncio.sleep(POLL_SECONDS)
             self._health.ledger_length = self._ledger.state.length
-            self._health.placements = self._ledger.state.placements
-            self._health.step_seconds = estimate_step_seconds(self._ledger.state.recent_steps)
+            oldest = self._window.oldest
+            awaited_stages = oldest.list_awaited_stages() if oldest else []
+            self._health.record_progress(self._ledger.state, awaited_stages)
             self._health.activity = self._describe_activity()
             self._registry.update_census(self._config)
             if self._has_disconnected_holder():  # It may restart, and keep its stages.

@@ -30,8 +30,8 @@ MIN_GAIN = 2
 PERMANENT_CONGESTION = 0.9
 """Only a direction with a steady rate can cause it, so the bursts of the other do not count."""
 MIN_TOTAL_WEIGHT, RESOURCE_WEIGHT = 1.2, 0.6
-"""A period is about one step, and a move costs about three, so brief slowness is tolerated: the
-weights of consecutive periods must add up to the first. That of pauses is their fraction."""
+"""A period is about one step, and one can be noise, so the weights of consecutive periods must add
+up to the first. That of pauses is their fraction."""
 
 
 class Slowness(NamedTuple):
@@ -103,9 +103,13 @@ class SlownessMonitor:
         min_weight = MIN_TOTAL_WEIGHT if name in self._performances else RESOURCE_WEIGHT
         return self._findings[name][0] if self._get_total_weight(name) >= min_weight else None
 
+    def was_slow(self, name: str) -> bool:
+        """Return whether it was slow in the last period."""
+        return name in self._findings
+
     def delays_workers(self, name: str) -> bool:
         """Return whether anything but its disk was slow in the last period."""
-        return name in self._findings and self._findings[name][0].resource != "disk"
+        return self.was_slow(name) and self._findings[name][0].resource != "disk"
 
     def get_utilization(self, name: str) -> float:
         """Return that of the processor or the link, including a queue that may be a peer's."""

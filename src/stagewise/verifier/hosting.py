@@ -297,9 +297,10 @@ class HostedStage:
             return None
         stage_index = self._layout.stage_index
         holders = [*dict.fromkeys((*self._ledger.holders[stage_index], *self._placement.holders))]
+        former_holders = set(holders).difference(self._placement.holders)
         context = self._host, self._config, self._layout, self._blobs
         try:
-            state, history = await load_replica(*context, stored, holders)
+            state, history = await load_replica(*context, stored, holders, former_holders)
         except (*STORAGE_ERRORS, StateError) as error:
             logger.info("stage %d cannot load its replica first: %s", stage_index, error)
             return None

@@ -6,7 +6,7 @@ The replica takes a seventh of the bytes, and the rest loads during the first at
 import asyncio
 import contextlib
 import functools
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
@@ -25,6 +25,9 @@ from stagewise.transport.host import Host
 from stagewise.verifier.durability import STORAGE_ERRORS
 from stagewise.verifier.scheduling.replica_feed import DeltaHistory, extend_history
 
+FORMER_HOLDER_DELAY_FACTOR = 0.25
+"""In units of `failover_seconds`."""
+
 
 async def load_replica(
     host: Host,
@@ -33,10 +36,12 @@ async def load_replica(
     blobs: BlobStore,
     stored: StoredStage,
     holders: Sequence[str],
+    former_holders: Collection[str] = (),
 ) -> tuple[ReplicaState, DeltaHistory | None]:
     """Read from this disk or from `holders`. Raises `StateError`, or one of `STORAGE_ERRORS`."""
     builder = await host.run_blocking(ReplicaBuilder, layout)
-    open_blob = functools.partial(_open_blob, blobs, holders, config.cluster.failover_seconds)
+    timeout_seconds = config.cluster.failover_seconds
+    open_blob = functools.partial(_open_blob, blobs, holders, former_holders, timeout_seconds)
 
     async def read_snapshot() -> None:
         await builder.read_snapshot(await open_blob(stored.snapshot))
@@ -59,11 +64,20 @@ async def load_replica(
 
 
 async def _open_blob(
-    blobs: BlobStore, holders: Sequence[str], timeout_seconds: float, blob_id: BlobId
+    blobs: BlobStore,
+    holders: Sequence[str],
+    former_holders: Collection[str],
+    timeout_seconds: float,
+    blob_id: BlobId,
 ) -> RangeReader:
-    """Prefer this disk, and then the holder that answers first. The last owner may be silent."""
+    """Prefer this disk, and then the holder that answers first. The last owner may be silent.
+
+    One of `former_holders` may have lost the stage for a slow link or disk, so it is asked later.
+    """
 
     async def open_copy(source: str | None) -> RangeReader:
+        if source in former_holders:
+            await asyncio.sleep(FORMER_HOLDER_DELAY_FACTOR * timeout_seconds)
         await blobs.read_range(source, blob_id, 0, 1)
         return functools.partial(blobs.read_range, source, blob_id)
 
