@@ -195,6 +195,15 @@ async def test_frame_after_an_idle_period_fits_a_shallow_queue():
 
 
 @in_virtual_time
+async def test_short_frames_do_not_slow_the_next_long_one():
+    path = await create_striped_path()
+    clean_seconds = await path.measure_seconds(8)
+    for _ in range(200):
+        await fetch_samples(path.verifier, [10**5])
+    assert await path.measure_seconds(8) < 1.1 * clean_seconds
+
+
+@in_virtual_time
 async def test_stripes_close_when_the_loss_ends():
     path = await create_striped_path()
     path.has_loss, path.connection_rate = False, math.inf

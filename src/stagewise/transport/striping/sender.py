@@ -49,7 +49,7 @@ class _Segment:
     """None before it is sent, and if it is on the primary."""
     send_time: float = math.inf
     acked_bytes_at_send: int = 0
-    was_blocked: bool = False
+    had_backlog: bool = False
 
 
 class StripeSender:
@@ -103,7 +103,7 @@ class StripeSender:
             # The receiver holds all later segments until this one follows the earlier frames.
             self._is_ordered_after_primary = True
             self._write_on_primary(self._take_unsent())
-        self._send_segments(was_blocked=False)
+        self._send_segments()
 
     def stop_striping(self) -> None:
         """Send every outstanding segment on the primary, so that plain frames can follow."""
@@ -174,7 +174,7 @@ class StripeSender:
         stripe.connection.send_control_frame(FrameKind.STRIPE_JOIN, 0, self._token)
         self._stripes.append(stripe)
         self._primary.frame_writer = self
-        self._send_segments(was_blocked=False)
+        self._send_segments()
 
     def _remove_stripe(self, stripe: _Stripe) -> None:
         if stripe in self._stripes:
@@ -194,7 +194,7 @@ class StripeSender:
             if segment.stripe is stripe and segment.send_time < math.inf:
                 self._end_flight(segment)
                 self._lost.append(segment)
-        self._send_segments(was_blocked=False)
+        self._send_segments()
 
     def _handle_ack(self, stripe: _Stripe | None, sequence: int) -> None:
         if stripe is not None:
@@ -205,12 +205,12 @@ class StripeSender:
                 if segment.stripe is stripe:
                     byte_count = self._acked_bytes - segment.acked_bytes_at_send
                     seconds = self._clock() - segment.send_time
-                    self._window.add_sample(byte_count, seconds, segment.was_blocked)
+                    self._window.add_sample(byte_count, seconds, segment.had_backlog)
                     self._add_stripes()
                 self._end_flight(segment)
             elif segment.stripe is not None:
                 self._lost.remove(segment)
-        self._send_segments(was_blocked=True)
+        self._send_segments()
 
     def _end_flight(self, segment: _Segment) -> None:
         assert segment.stripe is not None
@@ -235,12 +235,12 @@ class StripeSender:
         sequence = self._unsent[0].sequence
         return add_sequence(sequence, -next(iter(self._unacked), sequence)) < MAX_SEQUENCE_SPAN
 
-    def _send_segments(self, was_blocked: bool) -> None:
+    def _send_segments(self) -> None:
         if not self._is_pacing:
             self._pacing_time = max(self._pacing_time, self._clock())
-            self._send_due_segments(was_blocked)
+            self._send_due_segments()
 
-    def _send_due_segments(self, was_blocked: bool) -> None:
+    def _send_due_segments(self) -> None:
         """Each takes the stripe with the fewest bytes in flight, so a faster one gets more.
 
         A late timer sends all that are due, so it does not lower the rate.
@@ -250,13 +250,14 @@ class StripeSender:
         while stripes and (self._lost or self._can_send_next()):
             if (delay := self._pacing_time - self._clock()) > TIMER_RESOLUTION_SECONDS:
                 self._is_pacing = True
-                asyncio.get_running_loop().call_later(delay, self._send_due_segments, True)
+                asyncio.get_running_loop().call_later(delay, self._send_due_segments)
                 return
+            backlog_bytes = self._in_flight_bytes + self.queued_byte_count
             segment = self._lost.popleft() if self._lost else self._take_unsent()
             self._pacing_time += segment.size / self._window.pacing_bytes_per_second
             segment.stripe = stripe = min(stripes, key=lambda item: item.in_flight_bytes)
-            segment.send_time, segment.was_blocked = self._clock(), was_blocked
-            segment.acked_bytes_at_send = self._acked_bytes
+            segment.send_time, segment.acked_bytes_at_send = self._clock(), self._acked_bytes
+            segment.had_backlog = backlog_bytes > self._window.bytes_per_round_trip
             stripe.in_flight_bytes += segment.size
             self._in_flight_bytes += segment.size
             stripe.connection.send_control_frame(

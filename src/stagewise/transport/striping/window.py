@@ -36,13 +36,13 @@ class SharedWindow:
         is_full = len(self._rates) == RATE_SAMPLE_COUNT
         return sorted(self._rates)[RATE_SAMPLE_COUNT * 9 // 10] if is_full else None
 
-    def add_sample(self, byte_count: int, seconds: float, was_blocked: bool) -> None:
+    def add_sample(self, byte_count: int, seconds: float, had_backlog: bool) -> None:
         """`byte_count` bytes were acknowledged in the `seconds` that one segment was in flight.
 
-        Unless that segment had to wait for the window, the sample is only a lower bound.
+        Unless the sender had enough bytes to fill a round trip, the sample is only a lower bound.
         """
         sample, rate = byte_count / seconds, max(self._rates, default=0.0)
-        if was_blocked or sample > rate:
+        if had_backlog or sample > rate:
             self._rates.append(sample)
         self._round_trip_seconds = min(self._round_trip_seconds, seconds)
         min_gain = STARTUP_GAIN if len(self._rates) < RATE_SAMPLE_COUNT else 0.0
