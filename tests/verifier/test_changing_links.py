@@ -117,6 +117,26 @@ def test_share_of_a_link_with_a_long_queue_joins_the_uploads_of_its_peers(
     assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
 
 
+def test_peers_repeat_an_upload_whose_link_slows_down_after_the_flow(harness, links, monkeypatch):
+    worker, claims = harness.cluster.list_workers(0)[0], []
+    request_upload = StageTasks.request_upload
+
+    async def request_slow_upload(tasks, share, codec):
+        if share[0].link is not link or claims:
+            return await request_upload(tasks, share, codec)
+        scale_link(worker, "uplink_bits_per_second", 0.01)
+        claims.append(claim := await request_upload(tasks, share, codec))
+        return claim
+
+    monkeypatch.setattr(WorkerPool, "deactivate_link", lambda pool, link: None)
+    harness.run_steps(2)
+    link = links[find_worker_id(harness, worker)]
+    monkeypatch.setattr(StageTasks, "request_upload", request_slow_upload)
+    harness.run_steps(3)
+    assert claims == [None] and link.is_open
+    assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
+
+
 def test_queued_hand_offs_do_not_lengthen_the_parts_of_an_upload():
     timing = create_pool().links[0].timing
     timing.round_trip_seconds = 0.05

@@ -100,12 +100,11 @@ class Flow:
             address = (plan.attempt, plan.stage_index, Direction.FORWARD)
             self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, [*plan.tokens]))
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
+        self._tasks.start_background(self._rerouting.watch_links())
         async with self._group:
             self._group.create_task(self._run_forward_pass())
-            watching = self._group.create_task(self._rerouting.watch_links())
             passed = await self._run_pass(Direction.BACKWARD)
             self._rerouting.release_delayed_shares()
-            watching.cancel()
             for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.
                 task.cancel()
         work_items = [self._shares.work_items[index] for index in passed]

@@ -1,4 +1,4 @@
-"""Moves hand-offs from a worker whose queue has become much longer than those of its peers.
+"""Moves hand-offs and uploads from a worker whose queue has become much longer than those of its peers.
 
 That is no failure: the worker keeps the rest of its share, and its deadlines. Requests that were
 already sent are repeated on a peer. See journal/changing-links.md.
@@ -8,7 +8,7 @@ import asyncio
 import statistics
 from collections.abc import Sequence
 
-from stagewise.protocol.worker import Backward, Forward
+from stagewise.protocol.worker import Backward, Forward, Upload
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.scheduling.deadlines import MIN_GRACE_SECONDS, TIMER_SECONDS
 from stagewise.verifier.scheduling.link import WorkerLink
@@ -20,7 +20,7 @@ MAX_DELAY_RATIO = 2
 
 
 class Rerouting:
-    """Watches the active workers during the flow of one attempt."""
+    """Watches the active workers of one attempt."""
 
     def __init__(self, shares: Shares, microbatch_count: int) -> None:
         self._shares = shares
@@ -33,13 +33,10 @@ class Rerouting:
         self._cost = RequestCost(RequestKind.BACKWARD, size, size)
 
     async def watch_links(self) -> None:
-        """Run until cancelled."""
-        try:
-            while True:
-                await asyncio.sleep(TIMER_SECONDS)
-                self._update_delayed_links()
-        finally:
-            self._shares.delayed_links = set()
+        """Run until the attempt ends."""
+        while self._shares.active.links:
+            self._update_delayed_links()
+            await asyncio.sleep(TIMER_SECONDS)
 
     def approve_move(self, link: WorkerLink, microbatch_count: int) -> bool:
         """Return whether this many microbatches leave `link`, and reserve memory for them."""
@@ -87,7 +84,9 @@ class Rerouting:
         ]
         shares.delayed_links = set(delayed)
         for link in delayed:
-            self._supersede_requests(link, limit)
+            self._supersede_hand_offs(link, limit)
+            # Its repetition costs peers further uploads.
+            self._supersede_upload(link, limit + shares.pool.capacity.upload_budget_seconds)
 
     def _has_slowed_down(self, link: WorkerLink) -> bool:
         """Otherwise its queue is that of the planned share."""
@@ -97,7 +96,7 @@ class Rerouting:
         is_waiting = bool(link.pending) and link.waited_seconds > MIN_GRACE_SECONDS
         return is_waiting and link.waited_seconds > link.compute_allowed_seconds()
 
-    def _supersede_requests(self, link: WorkerLink, max_seconds: float) -> None:
+    def _supersede_hand_offs(self, link: WorkerLink, max_seconds: float) -> None:
         for request in link.list_delayed_requests(max_seconds):
             message = request.message
             if (
@@ -108,4 +107,16 @@ class Rerouting:
                 for work in map(self._shares.work_items.__getitem__, message.microbatches):
                     work.may_have_late_reply |= request in link.pending
                     self._superseded.add(work)
+                link.supersede_request(request)
+
+    def _supersede_upload(self, link: WorkerLink, max_seconds: float) -> None:
+        """Auditors can send the bytes of an upload only after its claim."""
+        for request in link.list_delayed_requests(max_seconds):
+            message = request.message
+            if (
+                isinstance(message, Upload)
+                and message.attempt == self._tasks.attempt
+                and self.approve_move(link, len(message.microbatches))
+            ):
+                self._shares.active.links.pop(link.worker_id, None)
                 link.supersede_request(request)

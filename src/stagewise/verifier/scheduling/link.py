@@ -225,7 +225,7 @@ class WorkerLink:
         return self._predict_seconds(loads)
 
     def list_delayed_requests(self, max_seconds: float) -> list[Request]:
-        """Return the awaited hand-offs whose replies are predicted after `max_seconds`."""
+        """Return the awaited requests whose replies are predicted after `max_seconds`."""
         loads = [request.load for request in self.pending]
         delayed = [
             request
