@@ -226,7 +226,8 @@ class Flow:
     ) -> bool:
         """Return whether the worker delivered."""
         link = work_items[0].link
-        if self._rerouting.approve_move(link, len(work_items)):
+        may_be_sent = self._layout.is_last and direction is Direction.BACKWARD
+        if not may_be_sent and self._rerouting.approve_move(link, len(work_items)):
             return False
         if link in self._shares.active and await request(work_items):
             self._inbox.put(direction, _TaskResult(work_items))
