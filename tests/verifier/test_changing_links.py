@@ -73,12 +73,13 @@ def test_downlink_estimate_of_a_contributor_follows_its_link(harness, links):
         assert timing.downlink == pytest.approx(factor * 1e6, rel=0.2)
 
 
+@pytest.mark.parametrize("stage_index", [0, 1])
 @pytest.mark.parametrize("direction", DIRECTIONS)
 def test_peers_get_the_hand_offs_of_a_link_that_slows_down_in_an_attempt(
-    harness, links, monkeypatch, direction
+    harness, links, monkeypatch, direction, stage_index
 ):
     """The worker is never late, so only rerouting can end its requests without a reply."""
-    worker, outcomes = harness.cluster.list_workers(0)[0], Counter()
+    worker, outcomes = harness.cluster.list_workers(stage_index)[0], Counter()
     record_results = StageTasks.record_results
 
     async def count_outcome(tasks, work_items, request, origin, reply):
@@ -90,7 +91,7 @@ def test_peers_get_the_hand_offs_of_a_link_that_slows_down_in_an_attempt(
     harness.run_steps(2)
     link = links[find_worker_id(harness, worker)]
     harness.run_until(lambda: link.last_admitted_attempt == 2)
-    scale_link(worker, direction, 0.03)
+    scale_link(worker, direction, 0.01)
     harness.run_steps(3)
     assert [key for key, is_moved in outcomes if is_moved] == [link]
     assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
