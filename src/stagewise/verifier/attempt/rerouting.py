@@ -1,7 +1,7 @@
-"""Moves hand-offs and uploads from a worker whose queue has become much longer than those of its peers.
+"""Moves work from a slowed link whose queue has become much longer than those of its peers.
 
-That is no failure: the worker keeps the rest of its share, and its deadlines. Requests that were
-already sent are repeated on a peer. See journal/changing-links.md.
+That is no failure. Requests that were already sent are repeated on a peer, and keep their
+deadlines. See journal/changing-links.md.
 """
 
 import asyncio
