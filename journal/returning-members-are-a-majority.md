@@ -12,3 +12,7 @@ could commit without the four slower honest workers being asked, and outvote one
 **Cost.** One set difference for each use of the majority.
 
 **Tests.** `colluders_that_return_during_an_attempt`, and `minority_of_the_live_voters`, which now draws such absences and failed for all three seeds.
+
+**The fix caused a bug,** which a model tester showed on separate processes. A worker that lags behind the weights is not live, so its own digest raised the majority of its probe's vote.
+The probe had stored only the digests of a majority of the live voters. With an odd number of them, its zeros were never outvoted. The claimant now does not raise the count: only a live worker gets admitted work,
+so no commit depends on it. The test is `outvotes_the_probe_of_a_lagging_one`.

@@ -173,6 +173,12 @@ def test_p7_two_of_four_live_workers_give_no_strike(digests, violator_ids, outvo
     assert vote.decide_claim() == (False, outvoted_ids)
 
 
+def test_p4_majority_of_the_live_workers_outvotes_the_probe_of_a_lagging_one():
+    vote = create_vote("abb", 4, ())
+    vote = vote._replace(quorum=vote.quorum._replace(live_ids=frozenset({1, 2, 3})))
+    assert vote.decide_claim() == (False, {0})
+
+
 def test_dispute_ends_with_its_confirmation_or_expires_like_a_strike():
     disputes = OpenDisputes()
     for attempt_number in (7, 5, 7):

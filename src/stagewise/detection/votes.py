@@ -56,10 +56,14 @@ class Vote(NamedTuple):
 
     @property
     def _live_count(self) -> int:
-        """A member that has returned during the attempt and sent a digest is live too."""
+        """A member that has returned during the attempt and sent a review is live too.
+
+        A claimant that is not live takes a probe, whose reviews are those of a majority without it.
+        """
         if not (live_ids := self.quorum.live_ids):
             return 0
-        return len(live_ids) + sum(map(self.quorum.is_voter, self.digests.keys() - live_ids))
+        returned_ids = self.digests.keys() - live_ids - {self.claimant_id}
+        return len(live_ids) + sum(map(self.quorum.is_voter, returned_ids))
 
     @property
     def majority_count(self) -> int:
