@@ -99,3 +99,28 @@ One run of seed 0 for each column. Both evicted all 48 attackers and no other wo
 ## At 2,048 workers
 
 **The question for many machines.** With 128 workers a stage and ten auditors, what does a step take, and does the run recover from a failover and from all workers reconnecting at once? One machine holds only two such stages.
+
+One run at `a000bb28`, which has the new handling of slow links and of reconnections, but not the last changes to audits and moves. It had 204 attackers, 1,024 microbatches, four relays a stage and a sixteenth of the speed,
+on 18 machines with 6 cores for the trusted nodes and 20 with 8 for the workers. They lost 9 to 50% of their processor time during the start. Times are real seconds over 1.6.
+
+    --spread-workers 20 --attack mixed,count=204 --set local.workers_per_stage=128 --set training.microbatch_count=1024 --set local.relays_per_stage=4
+    --set local.rate_scale=0.00244140625 --set local.worker_gflops=2.2875 --set local.delay_scale=1.6
+
+| | |
+|---|---|
+| Downloads before the first attempt | 230 s, on the verifiers' uplinks. The initial state's second copy shares them, and `status` named that copy as the cause |
+| Evictions | All 204 attackers, no honest worker, and four refused attempts |
+| Steps 1 to 4 | 45 to 58 s each, while the window refilled |
+| Steps 7 to 15 | **19.0 s**, against 13.8 s for 0.6.0 with four auditors. The limit is 12.2 s by devices, 10.7 by downlinks and 9.1 by uplinks |
+| End of the forward passes; backward passes; parts (half; 90%; last) | 10.8; 16.3; 20.9. Then 22.3; 27.4; 32.1. Then 40.5; 44.6; 52.0 |
+| End of the audits | 44.8; 54.4; **78.1**. The last auditor had 0.3 times the median downlink |
+| The median worker sends; receives; computes; is idle | 42%; 53%; 55%; 11% |
+| A verifier freezes | Its stage moves after 3 s, and the next commit follows the last by 112 s, or 4.9 lost step times |
+| All workers are cut off for 38 s | 1,744 of 1,844 were back within 3 s, and all before the next commit, 65 s after the end |
+
+**What broke at this size.**
+
+- The audits' tail is 24 s. A stage of over 32 keeps its secret draw, so no audit moves to a faster peer. In attempts 6 to 13, single stages also made up to 3.3 times the expected 10,240 audit requests.
+- A verifier whose machine had lost much of its processor time lost its stage, which cost four step times. The same happened three times in a run of 480 workers. That led to [a rule that weighs the cost](slow-verifier.md).
+- The outage of the workers made every relay look lost, so all were in backoff afterwards, and I ended the run before they returned. This is open: `no_relay_a_backoff` shows it in the simulator.
+  The fix to try is to give no backoff if the same workers are silent toward the verifier too.

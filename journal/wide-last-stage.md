@@ -29,3 +29,6 @@ so that center becomes NaN instead, and the mean loss is still checked.
 The upload checksum and the audits still apply.
 
 **Tests.** `tests/detection/test_untrained_last_stage.py`.
+
+**Left.** A model tester tried about 15 more shapes. With a hidden size of 4,096, a first stage without layers, byte tokens and 4 microbatches, one seed had its first attempt refused, and the second committed.
+If the last stage dominates the stream, the alignments no longer approximate the labels' logits, and the expected normalizer is off by up to 1.2. With 16 microbatches, no attempt was refused.

@@ -1,10 +1,13 @@
 """Stages with relays, under the usual faults and under faults of the relays alone."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from stagewise.testing.simulator.relay_scenarios import RelayLossSimulation, RelaySimulation
 from stagewise.verifier.node import Verifier
+from stagewise.verifier.relays.stage_relays import StageRelays
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
@@ -29,3 +32,30 @@ def test_relay_waits_while_its_owner_has_no_address(monkeypatch):
 
     monkeypatch.setattr(Verifier, "_create_admission", name_removed_owner)
     assert RelayLossSimulation(2).run().counts["Commit"] >= 8 and not owners
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relays are in backoff")
+def test_outage_of_all_workers_gives_no_relay_a_backoff(monkeypatch):
+    stage_relays, begin_attempt = set(), StageRelays.begin_attempt
+
+    def record_stage(relays, payloads):
+        stage_relays.add(relays)
+        begin_attempt(relays, payloads)
+
+    class WorkerOutage(RelayLossSimulation):
+        async def run_episodes(self):
+            self.start_machines()
+            await self._wait_for_progress(self._are_relays_used, "all relays are used", 200)
+            await self.require_commits(3)
+            machines = self.cluster.verifiers, self.cluster.relays
+            heal = self.injector.block_routes(
+                [item.name for item in self.cluster.workers],
+                [item.name for group in machines for item in group],
+            )
+            await asyncio.sleep(30)
+            heal()
+            await self.require_commits(1)
+
+    monkeypatch.setattr(StageRelays, "begin_attempt", record_stage)
+    WorkerOutage(2).run()
+    assert not any(relays._backoffs for relays in stage_relays)
