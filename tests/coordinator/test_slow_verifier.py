@@ -8,9 +8,11 @@ from stagewise.coordinator.lost_time import LostTimeMeter
 from stagewise.coordinator.slowness import SlownessMonitor
 from stagewise.protocol.performance import Performance, ResourceSample, TrafficSample
 from stagewise.protocol.records import Assignment, Placement
+from stagewise.protocol.status import SetPaused
 from stagewise.protocol.trusted import Probe
 from stagewise.testing.harness.run import Harness
 from stagewise.transport.link import LinkProfile
+from stagewise.verifier.node import DISK_TIMEOUT_SECONDS
 from stagewise.verifier.scheduling.pool import WorkerPool
 from tests.verifier import test_scheduling
 from tests.verifier.test_worker_sessions import run_for_seconds
@@ -303,3 +305,15 @@ def test_wait_for_another_stage_is_no_loss_of_a_slow_verifier():
         meter.record_slowness(name)
     meter.advance_time(10.0, placements, 2, 1.0, [0], {})
     assert meter.has_lost_move_cost("verifier-0") and not meter.has_lost_move_cost("verifier-1")
+
+
+def test_disk_that_was_hung_regains_its_stage_without_a_backoff():
+    with create_harness(verifier_count=STAGE_COUNT) as harness:
+        moves, machine = record_moves(harness), harness.cluster.verifiers[1]
+        machine.disk.suspend_files()
+        harness.run_until(lambda: moves)
+        harness.call_coordinator(SetPaused(is_paused=True))
+        run_for_seconds(harness, DISK_TIMEOUT_SECONDS + 5)
+        machine.disk.resume_files()
+        run_for_seconds(harness, OBSERVATION_SECONDS)
+        assert harness.totals.state.placements[1].owner == machine.name

@@ -307,7 +307,8 @@ class HealthMonitor:
         for name in filter(self._is_holder, self._verifiers):
             if self._slowness.was_slow(name):
                 self._lost_time.record_slowness(name)
-            is_costly = self._lost_time.has_lost_move_cost(name) or name not in performances
+            is_silent = self._verifiers[name].is_timed_out
+            is_costly = is_silent or self._lost_time.has_lost_move_cost(name)
             slowness = self._slowness.get_slowness(name) if is_costly else None
             if slowness := previous.get(name) or slowness:
                 self._slow_holders[name] = slowness
@@ -355,8 +356,8 @@ class HealthMonitor:
             if slowness := self._slow_holders.get(name):
                 failure = f"{name} has lost its stages, because {slowness.describe_cause()}"
                 health.slowness = slowness
-            elif health.slowness and not self._slowness.is_faster(name, health.slowness):
-                failure = failure or health.failure
+            elif health.slowness and health.report and health.report.disk_error:
+                health.failure = health.slowness = None  # The probe will show the repair.
             if failure:
                 if health.seconds_since_failure > 2 * MAX_BACKOFF_SECONDS:
                     health.backoff_seconds = MIN_BACKOFF_SECONDS
@@ -368,7 +369,8 @@ class HealthMonitor:
                     health.backoff_seconds = max(health.backoff_seconds, seconds)
                 health.failure, health.seconds_since_failure = failure, 0.0
             health.seconds_since_failure += POLL_SECONDS
-            if health.seconds_since_failure > health.backoff_seconds:
+            is_slow = health.slowness and not self._slowness.is_faster(name, health.slowness)
+            if health.seconds_since_failure > health.backoff_seconds and not is_slow:
                 health.failure = health.slowness = None
 
     def _advance_timers(self) -> None:
