@@ -87,6 +87,8 @@ Six workers of three stages stalled at 3, 2 and 1. The expected-to-fail test dem
 stage produces that state too, and two colluders are both among the three with a chance of 20%. So the donor's quorum stays 3. The planner instead takes its third
 worker once the stalled stage has a live worker and awaits none, and only then do the remaining two vote. The test now demands 2, 2 and 2, each with a quorum.
 
+That let two colluders of six commit, and was [later deleted](shrunken-donor-was-a-quorum.md).
+
 ## What remains
 
 A stage still stalls if two thirds of its initial members leave, or of those that stayed for over 10,000 steps, once their list is the only one.

@@ -1,6 +1,7 @@
 import random
 from collections import Counter
 
+import msgspec
 import pytest
 
 from stagewise.config import ModelConfig, VerificationConfig
@@ -74,10 +75,13 @@ class Run:
 class RunWithMembers(Run):
     """Each stage reports the quorum of its verifier."""
 
-    def count_required_workers(self, stage_index):
+    def select_quorum(self, stage_index):
         members = StageMembers(stage_index, VerificationConfig())
         members.follow_ledger(None, self.state)
-        return members.select_quorum(*[self.online.keys()] * 3).required_count
+        return members.select_quorum(*[self.online.keys()] * 3)
+
+    def count_required_workers(self, stage_index):
+        return self.select_quorum(stage_index).required_count
 
 
 def test_empty_stage_is_filled_after_the_timeout_and_only_once():
@@ -308,13 +312,37 @@ def test_endless_downloads_of_a_larger_stage_neither_block_nor_drain_the_donors(
     assert 6 < run.count_workers()[0] <= 12
 
 
-def test_donor_that_has_shrunk_to_three_workers_can_spare_one():
+@pytest.mark.parametrize("newcomer_stage_index", range(3))
+def test_shrunken_run_stalls_until_a_newcomer_joins(newcomer_stage_index):
+    """The donor has 6 members, so it keeps 3: any 2 can be its hostile third."""
     run, evidence = RunWithMembers(3, 6), Evidence("operator", 0, 0, 0.0, 0.0, "")
     run.remove_workers(range(6, 18))
     run.state.apply(Eviction(tuple(EvictionDecision(key, evidence) for key in range(6, 18))))
     for _ in range(5):
         run.advance_time(100)
-    assert run.count_workers() == list(map(run.count_required_workers, range(3))) == [2, 2, 2]
+    assert run.count_workers() == [3, 2, 1]
+    assert list(map(run.count_required_workers, range(3))) == [3, 2, 2]
+    cause = run.select_quorum(2).describe_shortage(run.online, "are live")
+    assert cause.startswith("too few workers to check each other: 1 of 1 members are live")
+    newcomer = WorkerIdentity(18, newcomer_stage_index, b"18", "18", "", False, 0)
+    run.state.apply(Enrolment((newcomer,)))
+    run.online[18] = WorkerReport(18, "active", 1e6)
+    for _ in range(5):
+        run.advance_time(100)
+    assert run.count_workers() == list(map(run.count_required_workers, range(3))) == [3, 2, 2]
+
+
+def test_second_outage_does_not_take_a_donor_below_its_quorum():
+    """The stages have 6, 5 and 5 members, and only those of stage 0 can move."""
+    run, evidence = RunWithMembers(3, 6), Evidence("operator", 0, 0, 0.0, 0.0, "")
+    for key in range(6, 18):
+        run.state.workers[key] = msgspec.structs.replace(run.state.workers[key], is_pinned=True)
+    run.state.apply(Eviction(tuple(EvictionDecision(key, evidence) for key in (6, 12))))
+    for absent_ids in ([6, *range(12, 18)], range(7, 11)):
+        run.remove_workers(absent_ids)
+        for _ in range(20):
+            run.advance_time(100)
+            assert run.count_workers()[0] >= run.count_required_workers(0) == 3
 
 
 @pytest.mark.parametrize("donor_count", [3, 4])

@@ -226,11 +226,27 @@ def test_hostile_third_is_no_quorum_after_moves():
     assert not stage.can_commit(range(9))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="those that remain are a list")
 def test_two_colluders_that_remain_in_a_shrunken_donor_are_no_quorum_of_six():
     stage = Stage(6)
     stage.move_workers(range(2, 6))
     assert not stage.can_commit([0, 1])
+
+
+@pytest.mark.parametrize("member_count", range(4, 33))
+def test_workers_that_remain_after_moves_are_a_quorum_only_above_a_third(member_count):
+    stage = Stage(member_count)
+    for count in range(member_count - 1, 1, -1):
+        stage.move_workers([count])
+        assert stage.can_commit(range(count)) == (3 * count > member_count)
+
+
+def test_colluders_do_not_outvote_the_rest_of_a_donor_after_their_own_evictions():
+    """Of 12 members, 0 to 3 collude. The donor has kept its quorum of 5."""
+    stage = Stage(12)
+    stage.move_workers(range(5, 12))
+    stage.evict_workers([0, 1])
+    quorum = stage.select_quorum([2, 3, 4])
+    assert quorum.count_votes([2, 3]) < min(quorum.size, quorum.required_count)
 
 
 def test_guest_has_no_vote_and_lowers_no_quorum():
@@ -298,13 +314,20 @@ def test_eviction_of_a_newcomer_restores_the_replaced_member(has_moved):
 
 
 @pytest.mark.parametrize("has_turnover", [False, True])
-def test_eviction_of_all_absent_workers_ends_a_stall_after_moves(has_turnover):
+def test_stall_after_moves_and_evictions_ends_with_a_quorum_of_the_members(has_turnover):
+    """The 15 moved workers are still members, so the 5 live ones can be the hostile third."""
     stage, last_id = Stage(), 60 if has_turnover else 30
     stage.move_workers(range(15))
     stage.commit_steps(range(max(15, last_id - 30), last_id))
-    assert not stage.can_commit(live_ids := range(last_id - 5, last_id))
+    live_ids = range(last_id - 5, last_id)
+    assert not stage.can_commit(live_ids)
     stage.evict_workers(range(15, last_id - 5))
-    assert stage.can_commit(live_ids) and stage.select_quorum(live_ids)[1:3] == (3, 3)
+    quorum = stage.select_quorum(live_ids)
+    assert not quorum.can_confirm(live_ids)
+    assert "5 of 20 members are live, and a step needs 7" in quorum.describe_shortage(
+        live_ids, "are live"
+    )
+    assert stage.can_commit([*live_ids, 100, 101])
 
 
 @pytest.mark.parametrize(

@@ -184,8 +184,6 @@ class _StagePlan:
     """The stage stalls with fewer ready workers."""
     safe_count: int
     """This many include a quorum of honest workers."""
-    is_complete: bool
-    """All of its workers have the weights, so those that a draw leaves are a list of voters."""
     is_short: bool = False
 
     @property
@@ -262,7 +260,6 @@ def _create_stage_plan(
         expected_count=len(census.expected_ids & eligible_ids),
         min_count=max(min_count, quorum_size),
         safe_count=max(min_count, 2 * quorum_size - 1),
-        is_complete=usable_ids == eligible_ids,
     )
 
 
@@ -277,14 +274,11 @@ def _can_donate(
     if target.is_stalled:
         # Each arrival can raise the target's quorum, so it may need more than a donor keeps.
         timely_count = target.live_count - target.overdue_count
-        if timely_count < target.min_count and donor.exceeds_quorum:
-            return True
+        is_needed = timely_count < target.min_count
         # A larger target waits only for its downloads.
         is_larger = donor.live_count >= timely_count
-        # A donor goes below its quorum only if the run has shrunk, and not for an outage.
-        is_reachable = bool(target.usable_ids) and not target.expected_count
-        can_shrink = is_reachable and donor.is_complete and len(donor.usable_ids) > target.min_count
-        return is_larger and (donor.exceeds_quorum or can_shrink)
+        # Fewer workers than the donor's quorum can all be hostile, so the target stalls instead.
+        return donor.exceeds_quorum and (is_needed or is_larger)
     # The donor must stay at least as large as the target, or the worker could move back.
     is_larger = not donor.is_short and donor.capacity - target.capacity >= 2
     return is_larger and len(donor.usable_ids) > donor.safe_count
@@ -306,7 +300,6 @@ def _select_donors(
     ledger: LedgerState, donors: list[_StagePlan], target_index: int
 ) -> list[_StagePlan]:
     """Return those that have workers of the target's own, or else the largest."""
-    donors = [stage for stage in donors if stage.exceeds_quorum] or donors
     max_capacity = max(stage.capacity for stage in donors)
     return [
         stage

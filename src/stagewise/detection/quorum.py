@@ -123,22 +123,19 @@ def select_quorum(
         voter_ids=voter_ids, live_ids=frozenset(live_ids)
     )
     attendance_size = _compute_size(max(count_members(members), len(connected_ids)))
-    moved_ids = member_ids - assigned_ids
-    return _add_earlier_lists(full, members, moved_ids, live_ids, attendance_size, config)
+    return _add_earlier_lists(full, members, live_ids, attendance_size, config)
 
 
 def _add_earlier_lists(
     full: Quorum,
     members: Sequence[Member],
-    moved_ids: Set[int],
     live_ids: Set[int],
     attendance_size: int,
     config: VerificationConfig,
 ) -> Quorum:
     """Return `full` itself, unless a hostile tenth of the members could block it.
 
-    `moved_ids` were drawn at random. If too few members remain for `full`, they are a list too.
-    So are all voters together, if workers that still download the weights have raised `full.size`.
+    All members and `live_ids` are a list too, in case downloading workers have raised `full.size`.
     `attendance_size` exceeds a third of the highest attendance, which turnover does not raise.
     """
     honest_count = len(live_ids) - math.ceil(full.member_count / 10)
@@ -156,13 +153,12 @@ def _add_earlier_lists(
         for listed_ids, size in _iterate_prefixes(members)
         if len(listed_ids & live_ids) >= size
     ]
-    remaining_ids = frozenset(member.worker_id for member in members) - moved_ids
-    remaining_ids |= frozenset() if moved_ids else live_ids
-    if (count := len(remaining_ids)) < full.required_count or not moved_ids:
-        size = max(_compute_size(count), min(count // 2 + 1, SAFE_QUORUM_SIZE))
-        if len(remaining_ids & live_ids) >= max(size, min(2 * count // 3 + 1, SAFE_QUORUM_SIZE)):
-            total_count = max(size, min_count, honest_count * (size < SAFE_QUORUM_SIZE))
-            lists.append(EarlierList(frozenset(live_ids), total_count, remaining_ids, size))
+    all_ids = frozenset(member.worker_id for member in members) | live_ids
+    count = len(all_ids)
+    size = max(_compute_size(count), min(count // 2 + 1, SAFE_QUORUM_SIZE))
+    if len(live_ids) >= max(size, min(2 * count // 3 + 1, SAFE_QUORUM_SIZE)):
+        total_count = max(size, min_count, honest_count * (size < SAFE_QUORUM_SIZE))
+        lists.append(EarlierList(frozenset(live_ids), total_count, all_ids, size))
     if not (lists := [item for item in lists if item.total_count < full.size]):
         return full
     quorum = full._replace(earlier_lists=tuple(lists))
