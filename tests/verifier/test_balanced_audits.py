@@ -3,6 +3,7 @@
 import asyncio
 import random
 import statistics
+from itertools import chain
 from unittest import mock
 
 import pytest
@@ -155,6 +156,25 @@ def test_requested_parts_move_from_an_uplink_that_has_become_slow(late_ids, is_a
         [seconds] = measure_commit_intervals(harness, lambda count: count == 1)
         assert worker.link.profile.uplink_bits_per_second == 5e4
     assert seconds < 3 * statistics.mean(usual) and not late_ids
+
+
+def test_only_the_repeated_microbatch_of_a_share_is_audited_by_a_majority(monkeypatch):
+    create_check, uploads = share_check.ShareCheck.__init__, []
+
+    def mark_first_microbatch(check, auditors, inspection, link, upload):
+        if len(upload.share) > 1 and harness.totals.step_count == 2:
+            upload.share[0].may_have_late_reply = True
+            uploads.append(upload)
+        create_check(check, auditors, inspection, link, upload)
+
+    monkeypatch.setattr(share_check.ShareCheck, "__init__", mark_first_microbatch)
+    with create_harness(26, ONE_STEP_IN_FLIGHT, "training.microbatch_count=32") as harness:
+        harness.run_steps(3)
+    assert uploads
+    for upload in uploads:
+        repeated, *others = (work.results.values() for work in upload.share)
+        assert all(len(result.list_supporter_ids()) >= 14 for result in repeated)
+        assert {len(claim.reviews) for claim in chain([upload], *others)} == {10}
 
 
 def create_audits(attempt_number, count):

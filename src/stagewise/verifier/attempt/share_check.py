@@ -43,9 +43,6 @@ class ShareCheck:
             or inspection.inspector.needs_loss_audits()
         )
         self._auditor_count = auditors.count_routine_auditors() if is_sampled else 0
-        if any(work.may_have_late_reply for work in upload.share):
-            # Their digests must suffice for a strike, after the weights are gone.
-            self._auditor_count = max(self._auditor_count, auditors.quorum.decisive_count)
         self._first_audit = start_audit(auditors, upload.share, self._auditor_count, upload)
 
     async def verify_upload(self) -> Verdict:

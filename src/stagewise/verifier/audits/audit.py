@@ -8,7 +8,7 @@ answers, so its slow auditors are replaced. Silence means another draw, and neve
 import asyncio
 import functools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from stagewise.detection.votes import Vote
 from stagewise.protocol.trusted import Direction
@@ -73,6 +73,8 @@ class _Audit:
             self._open[upload] = upload.share
         for claim in self._open:
             claim.is_audited |= auditor_count > 0
+        repeated = (work for work in work_items if upload and work.may_have_late_reply)
+        self._repeated_results = {result for work in repeated for result in work.results.values()}
         self._asked_ids: dict[Claim, set[int]] = defaultdict(set)
         self._replaced_ids: set[int] = set()
         """No review moves back to them. A draw can still need them, if their peers stay silent."""
@@ -153,28 +155,36 @@ class _Audit:
         if claim.reviews.get(claim.worker_id, claim).digest == claim.digest:
             return False
         auditors = self._auditors
-        vote = auditors.create_vote(claim, self._auditor_count, auditors.collect_excluded_ids())
+        vote = self._create_vote(claim, auditors.collect_excluded_ids())
         is_outvoted = claim.worker_id in vote.decide_claim().outvoted_ids
         return not is_outvoted or vote.count_missing_digests() > 0
+
+    def _create_vote(self, claim: Claim, excluded_ids: Container[int]) -> Vote:
+        """The digests of a repeated task must suffice for a strike, after the weights are gone."""
+        count = self._auditor_count
+        if claim in self._repeated_results:
+            count = max(count, self._auditors.quorum.decisive_count)
+        return self._auditors.create_vote(claim, count, excluded_ids)
 
     def _create_votes(self) -> tuple[Claim | None, dict[Claim, Vote]]:
         """Return the first disputed claim with only its vote, or else the votes of all claims.
 
         One dispute usually settles the others, and that of a hand-off costs the least.
         """
-        auditors, count = self._auditors, self._auditor_count
+        auditors = self._auditors
         excluded_ids = auditors.collect_excluded_ids()
         for claim in self._open:
             if auditors.is_contradicted(claim, excluded_ids) and (
-                (vote := auditors.create_vote(claim, count, excluded_ids)).is_disputed
+                (vote := self._create_vote(claim, excluded_ids)).is_disputed
             ):
                 return claim, {claim: vote}
         # Without a dispute, claims that differ only in their digests have equivalent votes.
         votes, shared_votes = dict[Claim, Vote](), dict[object, Vote]()
         for claim in self._open:
-            key = claim if claim.flag else (claim.worker_id, *claim.reviews)
+            is_special = claim.flag or claim in self._repeated_results
+            key = claim if is_special else (claim.worker_id, *claim.reviews)
             if key not in shared_votes:
-                shared_votes[key] = auditors.create_vote(claim, count, excluded_ids)
+                shared_votes[key] = self._create_vote(claim, excluded_ids)
             votes[claim] = shared_votes[key]
         return None, votes
 
