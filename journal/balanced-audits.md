@@ -10,7 +10,6 @@ Virtual time charges no processor time, and reproduces the real runs: 16.06 s ag
 |---|--:|--:|--:|--:|--:|
 | Seed 0 | 15.24 | 26.9 | 42 | 55.6 | 51.8 |
 | Seed 1 | 15.68 | 25.6 | 40 | 43.8 | 60.7 |
-@AFTER@
 
 ## The limit
 
@@ -63,10 +62,6 @@ Variants without a real difference lie up to 0.2 s apart.
 The rejected variants were never committed. Moves alone gain nothing on a quiet last stage, whose devices are equal.
 They help a middle stage with uneven downlinks: the audits of seed 0's stage 10 ended at 40.3 s, and no longer at 55.6 s.
 The checks and moves take 4% of a virtual run's processor time. About a quarter of the reviews move, and 3% of those have begun.
-
-## Real processes
-
-@REAL@
 
 ## Wrong guesses
 
