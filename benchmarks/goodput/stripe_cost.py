@@ -20,7 +20,7 @@ from stagewise.protocol.worker import LinkSample, MeasureLink
 from stagewise.transport import tls
 from stagewise.transport.authority import Authority
 from stagewise.transport.connection import Connection
-from stagewise.transport.striping import receiver, sender, window
+from stagewise.transport.striping import receiver, sender
 from stagewise.transport.striping.format import MAX_STRIPE_COUNT
 from stagewise.transport.system import run_event_loop
 
@@ -71,7 +71,7 @@ def force_striping() -> None:
     tls.CONGESTION_CONTROL = b"absent"
     tls._Channel._count_out_of_order_packets = lambda channel: next(counter)
     receiver.LOSS_INTERVAL_BYTES, sender.MIN_SPEEDUP = 2**40, 0.0
-    sender.MIN_STRIPE_COUNT, window.MIN_WINDOW_BYTES = MAX_STRIPE_COUNT, REPLY_SIZE
+    sender.MIN_STRIPE_COUNT = MAX_STRIPE_COUNT
 
 
 def main() -> None:

@@ -82,7 +82,8 @@ class ModelSocket:
 
     def _send_record(self, record, send_time):
         self._records.append(record)
-        asyncio.get_running_loop().call_at(send_time + ROUND_TRIP_SECONDS / 2, self._deliver_record)
+        arrival_time = send_time + self._path.round_trip_seconds / 2
+        asyncio.get_running_loop().call_at(arrival_time, self._deliver_record)
 
     def _deliver_record(self):
         record = self._records.popleft()
@@ -96,7 +97,7 @@ class ModelPath:
     def __init__(self, connection_rate, has_loss=True, uplink_rate=UPLINK_RATE, max_count=100):
         self.connection_rate, self.uplink_rate = connection_rate, uplink_rate
         self.has_loss, self.accepts_stripes = has_loss, True
-        self.idle_time, self.dial_count = 0.0, 0
+        self.idle_time, self.dial_count, self.round_trip_seconds = 0.0, 0, ROUND_TRIP_SECONDS
         self._sockets, self._acceptor = [], StripeAcceptor(max_count)
         self.worker, self.verifier = self._connect_sockets()
         self.worker.handler, self.verifier.max_frame_bytes = create_sample, MAX_FRAME_BYTES
@@ -201,6 +202,21 @@ async def test_short_frames_do_not_slow_the_next_long_one():
     for _ in range(200):
         await fetch_samples(path.verifier, [10**5])
     assert await path.measure_seconds(8) < 1.1 * clean_seconds
+
+
+@in_virtual_time
+async def test_stripes_stay_faster_than_one_connection_after_the_round_trip_has_grown():
+    path = await create_striped_path()
+    path.round_trip_seconds *= 3
+    await path.measure_seconds(40)
+    assert await path.measure_seconds(40) < 40e6 / LOSSY_CONNECTION_RATE / 3
+
+
+@in_virtual_time
+async def test_heavy_loss_gets_all_stripes():
+    path = ModelPath(LOSSY_CONNECTION_RATE / 4)
+    await path.measure_seconds(24)
+    assert len(path.list_stripes()) == MAX_STRIPE_COUNT
 
 
 @in_virtual_time

@@ -17,7 +17,7 @@ from stagewise.transport.striping.format import (
     OFFER,
     add_sequence,
 )
-from stagewise.transport.striping.window import SharedWindow
+from stagewise.transport.striping.window import MAX_BYTES_PER_STRIPE, SharedWindow
 
 logger = logging.getLogger(__name__)
 
@@ -29,8 +29,7 @@ MAX_LOSSLESS_SECONDS = 120.0
 STALL_SECONDS = 1.0
 """A segment that is in flight for longer is repeated on another stripe."""
 TIMER_RESOLUTION_SECONDS = 0.001
-MIN_STRIPE_COUNT, BYTES_PER_STRIPE = 2, 48_000
-"""The latter is for each round trip. One connection carries about 56 KB at 0.1% loss."""
+MIN_STRIPE_COUNT = 2
 
 
 @dataclass(eq=False, slots=True)
@@ -158,7 +157,7 @@ class StripeSender:
         self.stop_striping()
 
     def _add_stripes(self) -> None:
-        needed_count = MIN_STRIPE_COUNT + self._window.bytes_per_round_trip // BYTES_PER_STRIPE
+        needed_count = MIN_STRIPE_COUNT + self._window.full_stripe_count
         while self._dial_count < min(needed_count, MAX_STRIPE_COUNT):
             self._dial_count += 1
             self._dials.add(task := asyncio.create_task(self._dial_stripe()))
@@ -230,7 +229,9 @@ class StripeSender:
         return segment
 
     def _can_send_next(self) -> bool:
-        if not self._unsent or self._in_flight_bytes >= self._window.size:
+        # Heavy loss or late acknowledgements would otherwise shrink the window without limit.
+        size = max(self._window.size, len(self._stripes) * MAX_BYTES_PER_STRIPE)
+        if not self._unsent or self._in_flight_bytes >= size:
             return False
         sequence = self._unsent[0].sequence
         return add_sequence(sequence, -next(iter(self._unacked), sequence)) < MAX_SEQUENCE_SPAN

@@ -3,8 +3,6 @@
 import math
 from collections import deque
 
-from stagewise.protocol.framing import MAX_SEGMENT_BYTES
-
 WINDOW_GAIN = 1.5
 """Relative to the bandwidth-delay product. The excess lets the rate grow, and bounds the queue."""
 PACING_GAIN = 1.25
@@ -13,8 +11,9 @@ STARTUP_GAIN = 2.0
 """Replaces both gains until there are `RATE_SAMPLE_COUNT` samples."""
 ACK_DELAY_SECONDS = 0.01
 """Allows for the event loops of both nodes."""
-MIN_WINDOW_BYTES = 2 * MAX_SEGMENT_BYTES
 RATE_SAMPLE_COUNT = 128
+MAX_BYTES_PER_STRIPE = 48_000
+"""For each round trip. A single connection's first windows exceed its 56 KB at 0.1% loss."""
 
 
 class SharedWindow:
@@ -23,11 +22,14 @@ class SharedWindow:
     So the stripes together keep about half a round trip queued at a router, whatever their number.
     """
 
-    def __init__(self, min_bytes_per_second: float) -> None:
-        self.size = MIN_WINDOW_BYTES
+    def __init__(self, single_rate: float) -> None:
+        """`single_rate` is the bytes per second of one connection."""
+        self.size = 0
         self.bytes_per_round_trip = 0.0
+        self.full_stripe_count = 0
+        """How many stripes the present rate fills. A new connection is faster than it stays."""
         self.pacing_bytes_per_second = math.inf
-        self._min_bytes_per_second = min_bytes_per_second
+        self._single_rate = single_rate
         self._round_trip_seconds = math.inf
         self._rates = deque[float](maxlen=RATE_SAMPLE_COUNT)
 
@@ -47,7 +49,9 @@ class SharedWindow:
         self._round_trip_seconds = min(self._round_trip_seconds, seconds)
         min_gain = STARTUP_GAIN if len(self._rates) < RATE_SAMPLE_COUNT else 0.0
         window_seconds = max(min_gain, WINDOW_GAIN) * self._round_trip_seconds + ACK_DELAY_SECONDS
-        rate = max(sample, rate, self._min_bytes_per_second)
+        rate = max(sample, rate, self._single_rate)
         self.bytes_per_round_trip = rate * self._round_trip_seconds
-        self.size = max(int(window_seconds * rate), MIN_WINDOW_BYTES)
+        stripe_rate = min(self._single_rate / 2, MAX_BYTES_PER_STRIPE / self._round_trip_seconds)
+        self.full_stripe_count = int(rate / stripe_rate)
+        self.size = int(window_seconds * rate)
         self.pacing_bytes_per_second = max(min_gain, PACING_GAIN) * rate
