@@ -5,7 +5,7 @@
 **Cause.** Deadlines count timer ticks, so a pause passes none. But the sum of a worker's delays uses the loop's clock and the measured uplink, and the verifier's pauses enter both.
 The log said "its delays add up to 32 s" after 8 s of pauses.
 
-**Fix.** Relays already had a window in which no failure is recorded. A verifier now opens it when one of its ticks is 0.25 s late, and while the leader [finds it slow](slow-verifiers.md).
+**Fix.** Relays already had a window in which no failure is recorded. A verifier now opens it when one of its ticks is 0.25 s late, and while the leader [finds it slow](slow-verifier.md).
 A queue on its own link is no reason by itself, because hostile workers can cause one.
 
 **First try.** The window opened after a second in which the process had mostly not run. A worker still got a failure at the second pause, because the sample straddled the first.

@@ -47,7 +47,10 @@ def test_removal_waits_for_the_copies_that_a_substitute_has_deleted_or_a_disk_ha
         machines.wait_for_more_steps(12)
         machines.pause_run()
         machines.start_nodes("verifier-0")
-        machines.wait_for_status(lambda status: get_holders(status) == ["verifier-0", "verifier-1"])
+        machines.wait_for_status(lambda status: "verifier-0" not in str(status["warnings"]))
+        machines.kill_nodes("verifier-2")  # The substitute loses its copy only if it fails.
+        machines.wait_for_status(lambda status: get_holders(status) == ["verifier-1", "verifier-0"])
+        machines.start_nodes("verifier-2")
         state = read_longest_ledger(RunDirectory(tmp_path / "verifier-1"))[1]
         pinned_id = state.checkpoints[2][0].updates[0]
         wait_until(lambda: not list(tmp_path.glob(f"verifier-2/nodes/*/blobs/{pinned_id}")))

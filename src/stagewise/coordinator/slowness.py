@@ -1,7 +1,7 @@
 """Finds the verifiers that limit the run because their own machine is slow. Pure.
 
 Speeds do not depend on load, so neither a larger stage nor hostile workers make a verifier slow.
-journal/slow-verifiers.md has the rejected designs.
+journal/slow-verifier.md has the rejected designs.
 """
 
 import math
