@@ -50,6 +50,15 @@ For those three stages it gives 52.9 and 23.4 s, against 54.0 and 22.4 s in virt
 Traffic in the first small run: a worker sent 0.24 MB a step, as planned. It received 0.50 MB and a verifier sent 9.7 MB, against 0.63 and 11.4.
 The measurements are means over the stages, and the plan gives the busiest, which is the only middle stage.
 
+## Corrections with ten auditors
+
+- The default throughput of a verifier rose from 1,000 to 1,700 MB/s, once its [TLS threads had left the interpreter lock](interpreter-lock.md). That is one run of a middle stage: 17.3 GB in 10.4 s,
+  on ten shared Zen 5 cores. Sixteen Zen 3 cores moved about 1,400. The plan for `7b` fell from 16.3 to 14.1 s, and the workers' devices now limit it.
+  [Two real-size runs with emulated links](interpreter-lock.md#with-home-links) are within 5% of their plans.
+- The duration omitted the ramp's deltas, which are up to four times as large, and their logs. That was 18% of the first 500 steps on verifiers with 1 Gbit/s, and is negligible for a whole `7b` run at 10 Gbit/s.
+  `test_duration_includes_the_larger_deltas_of_the_ramp` checks it. The estimate of the disk still omits them.
+- **The error with relays is still open.** A repetition with F = 10 and ten auditors, planned at 16.9 s, did not finish 20 steps in 700 s. Other jobs overloaded the machine, so that shows nothing.
+
 ## Known errors
 
 - For 40% fibre and 60% DSL, the roofline gives 10.2 s and an earlier run in virtual time 14.3 s. `plan` therefore offers only lognormal links.

@@ -43,6 +43,7 @@ A forward check took 140 ms for 14 ms of CPU time.
 
 A thread held the interpreter lock in about half of the samples: the event loop in 23%, the checks in 22%. Each frame of a worker needs two turns of the loop,
 and each turn waits for that lock behind up to 50 threads. We take that for the limit, but no experiment removed it, so it is **not proven**.
+[A later entry](interpreter-lock.md) proves it.
 
 | Tried, one run each | Result |
 |---|---|
