@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from stagewise.adversaries.specification import AttackSpec
 from stagewise.codecs.tokens import encode_tokens
-from stagewise.detection.worker_record import WorkerRecord, encode_record
+from stagewise.detection.worker_record import WorkerRecord, decode_record, encode_record
 from stagewise.protocol.records import (
     AttemptId,
     Commit,
@@ -202,6 +202,15 @@ def erase_strikes(history: History) -> History:
     return insert_record(history, Strikes(records))
 
 
+def repeat_last_strike(history: History, alter_attempts) -> History:
+    """Append a strike with other evidence. `alter_attempts` maps the last `strike_attempts`."""
+    strikes = next(item for item in history.records[::-1] if isinstance(item, Strikes))
+    worker_id, data = next(iter(strikes.records.items()))
+    last = decode_record(data)
+    record = replace(last, strike_attempts=alter_attempts(last.strike_attempts), evidence=EVIDENCE)
+    return insert_record(history, Strikes({worker_id: encode_record(record)}), len(history.records))
+
+
 def reuse_invitation(history: History) -> History:
     identity = replace(history.timeline.identities[0], worker_id=1000, public_key=b"new")
     return insert_record(history, Enrolment((identity,)))
@@ -366,6 +375,9 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ("P7", "got a strike", remove_forged_digests),
     ("P8", "that the ledger lacks", lambda h: remove_records(h, Strikes)),
     ("P8", "lost a strike", erase_strikes),
+    # A new strike is not counted, or it is counted and an earlier one is overwritten.
+    ("P8", "lost a strike", lambda h: repeat_last_strike(h, lambda attempts: attempts)),
+    ("P8", "lost a strike", lambda h: repeat_last_strike(h, lambda attempts: (-1, *attempts))),
     ("P8", "detector state None", lambda h: load_detector(h, 0)),
     ("P8", "older than attempt", lambda h: load_detector(h, 5)),
     ("P9", "only honest results", lambda h: evict_at_end(declare_attack(h, AttackSpec("slow")))),

@@ -20,9 +20,9 @@ from stagewise.testing.simulator.world import ViolationError
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
-MIN_HONEST_COUNT = 3 + 4
-"""The quorums of a single donor, and of a stage whose 7 members are absent. With fewer workers,
-one of the two must stall, so the donor gets a newcomer."""
+MIN_WORKER_COUNT = 3 + 4
+"""The quorums of a single donor of 7 members, and of a stage whose 7 members are absent."""
+SHORTAGE_CAUSE = "too few workers to check each other"
 
 
 def create_unpinned_scenario(generator, rebalance_seconds=2.0):
@@ -41,16 +41,27 @@ class RebalancingSimulation(simulation.Simulation):
         await self._inject_fault(self.disconnect_workers, ("Tensors",) * 4)
         await self.require_commits(2)
         stage_index = self.world.random.randrange(len(self.cluster.stage_workers))
-        for machine in list(self.cluster.workers):
-            if self.timeline.find_stage(machine.name) == stage_index:
-                machine.cut_power()
-                self.cluster.workers.remove(machine)
-                self.cluster.machines.remove(machine)
+        self.remove_workers(self.list_workers(stage_index))
         await self._overlap_faults()
-        honest_names = {item.name for item in self.cluster.workers} - self.cluster.attacks.keys()
-        for _ in range(len(honest_names), MIN_HONEST_COUNT):
-            self.cluster.add_worker(self.scenario, int(not stage_index))
-        await self.require_commits(6)
+        try:
+            await self.require_commits(6)
+        except ViolationError as error:
+            names = {item.name for item in self.cluster.workers} - self._get_evicted_names()
+            if len(names) >= MIN_WORKER_COUNT or SHORTAGE_CAUSE not in str(error):
+                raise
+            for _ in range(len(names), MIN_WORKER_COUNT):
+                self.cluster.add_worker(self.scenario, int(not stage_index))
+            await self.require_commits(6)
+
+    def list_workers(self, stage_index):
+        workers = self.cluster.workers
+        return [item for item in workers if self.timeline.find_stage(item.name) == stage_index]
+
+    def remove_workers(self, machines):
+        for machine in machines:
+            machine.cut_power()
+            self.cluster.workers.remove(machine)
+            self.cluster.machines.remove(machine)
 
     def disconnect_workers(self, _):
         return [self.injector.reset_connections(machine) for machine in self.cluster.workers].pop()
@@ -96,6 +107,41 @@ def test_lost_record_is_caught(monkeypatch):
 
     monkeypatch.setattr(StageDetector, "import_record", lambda *arguments: None)
     assert any(map(reports_lost_record, range(8)))
+
+
+class ShortageSimulation(RebalancingSimulation):
+    """Two stages of 7 honest members keep 6 live workers, one fewer than their quorums need."""
+
+    def draw_scenario(self):
+        scenario = create_unpinned_scenario(self.world.random)
+        changes = {
+            "model.stage_count": 2,
+            "model.layer_count": 2,
+            "scheduling.min_workers_per_stage": 7,
+        }
+        config = apply_stored_settings(scenario.config, flatten_config(scenario.config) | changes)
+        return replace(scenario, config=config, attacks={})
+
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(2)
+        self.remove_workers([*self.list_workers(0), self.list_workers(1)[0]])
+        # The open attempts may already have all results of stage 0.
+        max_commit_count = len(self.timeline.all_steps) + self._get_depth()
+        await asyncio.sleep(simulation.PROGRESS_TIMEOUT_SECONDS)
+        assert len(self.timeline.all_steps) <= max_commit_count
+        assert [len(self.list_workers(index)) for index in range(2)] == [3, 3]
+        stalls = [stall for status in self.cluster.get_statuses() for stall in status.stalls]
+        assert {stall.stage_index for stall in stalls} == {0}
+        expected_cause = f"{SHORTAGE_CAUSE}: 3 of 10 members"
+        assert all(expected_cause in item.cause and "add workers" in item.cause for item in stalls)
+        self.cluster.add_worker(self.scenario, 1)
+        await self.require_commits(6)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_run_below_its_quorums_stalls_with_a_cause_until_a_newcomer_joins(seed):
+    ShortageSimulation(seed).run()
 
 
 class PartitionSimulation(simulation.Simulation):

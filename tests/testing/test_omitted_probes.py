@@ -12,6 +12,7 @@ from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.attempt.shares import Shares
+from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import (
     assert_evicted_without_damage,
     assert_no_blame_or_stall,
@@ -75,6 +76,12 @@ def restart_verifiers(harness):
 
 
 def test_p4_forger_is_evicted_while_the_next_stage_refuses_every_attempt(monkeypatch):
+    prepare_step, prepared_attempts = Stage.prepare_step, []
+
+    def record_attempt(stage, request, ledger):
+        prepared_attempts.append(request.attempt)
+        return prepare_step(stage, request, ledger)
+
     disable_final_strikes(monkeypatch)
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
@@ -82,9 +89,10 @@ def test_p4_forger_is_evicted_while_the_next_stage_refuses_every_attempt(monkeyp
         worker.start_attack(parse_attack_spec(NOISY_UPLOADS), {})
         run_until_strike(harness, worker)
         restart_verifiers_with_a_failing_last_stage(harness)
-        harness.run_attempt()  # It may have been prepared before the restart.
+        monkeypatch.setattr(Stage, "prepare_step", record_attempt)
+        harness.run_attempt()  # It may commit, but only if it was prepared before the restart.
         result = run_case(harness, Case("", (), 21))
-    assert result.step_count == 0
+    assert result.step_count == 0 and not prepared_attempts
     assert_no_blame_or_stall(result)
     assert_evicted_without_damage(result)
 

@@ -66,12 +66,16 @@ class ZerosAndTaskError(AdmittedZeros):
 
 
 class ZerosAndRepeatedTaskErrors(AdmittedZeros):
-    """Fails its first admitted task after every probe."""
+    """Once it has sent zeros, it fails its first admitted task after every probe."""
+
+    has_sent_zeros = False
 
     def transform_tensor(self, tensor, context):
-        if context.attempt_number > max(probe_attempt_numbers, default=context.attempt_number):
+        number = context.attempt_number
+        if self.has_sent_zeros and number > max(probe_attempt_numbers, default=number):
             probe_attempt_numbers.clear()
             raise WithheldResultError("a task error")
+        self.has_sent_zeros |= number not in probe_attempt_numbers
         return super().transform_tensor(tensor, context)
 
 
@@ -231,19 +235,14 @@ def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
 
 
 def test_p4_worker_that_fails_a_task_after_each_probe_is_evicted(monkeypatch):
-    """P4 bounds the maximum over all attackers, so every seed with a wrong result must pass."""
-    attacked_count = 0
+    """P4 bounds the maximum over all attackers, so every seed must pass."""
     for seed in range(12):
         arguments = ("ZerosAndRepeatedTaskErrors", f"training.seed={seed}")
         with monkeypatch.context() as patch:
             result = run_probe_aware_attack(
                 patch, *arguments, attempt_limit=24, has_final_strikes=True
             )
-        # A worker that is on probation before its first attack only ever fails its tasks.
-        if result.attackers[0].first_attack_attempt is not None:
-            assert_evicted_without_damage(result)
-            attacked_count += 1
-    assert attacked_count >= 6
+        assert_evicted_without_damage(result)
 
 
 @pytest.mark.parametrize("target", ["activation", "weight_gradient"])

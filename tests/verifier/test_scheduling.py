@@ -202,7 +202,7 @@ def test_p9_late_probes_give_no_failure(monkeypatch):
         assert set(failed_ids) <= {worker_id}
         failed_ids.clear()
         harness.run_steps(100)
-        harness.run_until(lambda: probed_ids.count(worker_id) >= 3)
+        harness.run_until(lambda: probed_ids.count(worker_id) >= 5)
         assert harness.totals.state.committed_step_counts[worker_id] == initial_count
         assert not failed_ids
 

@@ -11,6 +11,7 @@ from stagewise.protocol.worker import FetchUpload, StrikeNotice
 from stagewise.testing.fault_trials import MEMORY_FAULT, FaultTrials
 from stagewise.testing.requests import execute_requests, list_digests
 from stagewise.worker.errors import DeviceFaultError
+from stagewise.worker.self_test import SelfTest
 from tests.adversaries.workers import Worker
 from tests.testing.harness_runs import create_harness
 
@@ -101,12 +102,22 @@ def test_new_connection_starts_without_a_strike():
     assert list_digests(execute_requests(worker.engine, worker.load_share(0).create_tasks()))
 
 
-def test_p9_worker_with_a_lasting_kernel_error_stays_in_the_run(caplog):
+@pytest.mark.parametrize("self_test", ["unchanged", "passes", "fails"])
+def test_p9_worker_with_a_lasting_kernel_error_stays_in_the_run(monkeypatch, caplog, self_test):
+    """The draw decides whether the fault affects the self-test, so both cases are forced too."""
+
+    def is_passed(_, executor, upload_format):
+        return self_test == "passes" or executor.uses_reference_backend
+
+    if self_test != "unchanged":
+        monkeypatch.setattr(SelfTest, "is_passed", is_passed)
     overrides = ("model.stage_count=1", "model.layer_count=1", "training.microbatch_count=8")
     with create_harness(*overrides, "local.workers_per_stage=4", NO_LINKS) as harness:
         harness.run_steps(2)
         fault = parse_attack_spec("data_fault,fraction=0.02,spares_reference_backend=true")
         harness.cluster.workers[0].alter_results(fault)
+        strike_count = 2 if self_test == "passes" else 1
+        harness.run_until(lambda: harness.totals.strike_counts[strike_count])
         harness.run_until(lambda: "uses slower, plain kernels" in caplog.text)
         earlier_count = harness.get_worker_records()[0].committed_step_count
         harness.run_steps(harness.totals.step_count + 30)

@@ -86,6 +86,9 @@ class WorkerLinkSimulation(_VerifierFaultSimulation):
 class TurnoverSimulation(EpisodeSimulation):
     """Newcomers replace some or all honest workers of a stage, during other faults."""
 
+    def draw_departure_count(self, honest_count: int) -> int:
+        return self.world.random.randint(1, honest_count)
+
     async def run_episode(self) -> None:
         cluster, generator = self.cluster, self.world.random
         stage_index = generator.randrange(len(cluster.stage_workers))
@@ -94,7 +97,7 @@ class TurnoverSimulation(EpisodeSimulation):
             for machine in cluster.stage_workers[stage_index]
             if machine in cluster.workers and machine.name not in cluster.attacks
         ]
-        for machine in generator.sample(honest, generator.randint(1, len(honest))):
+        for machine in generator.sample(honest, self.draw_departure_count(len(honest))):
             logger.info("fault: %s leaves for good", machine.name)
             self._counts["replace_worker"] += 1
             generator.choice([machine.cut_power, machine.kill_process])()
