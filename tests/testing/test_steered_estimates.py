@@ -112,14 +112,14 @@ def test_p9_contributor_that_delays_each_part_takes_at_most_a_fifth_of_the_goodp
         return await execute_batch(session, batch)
 
     def measure_steps(is_attacked):
-        """Return the time of steps 33 to 44. An attack begins after step 20."""
+        """Return the time of steps 33 to 56. An attack begins after step 20."""
         with Harness(*create_settings("micro", 0, overrides, Scenario())) as harness:
             harness.run_steps(20)
             workers = harness.cluster.list_workers(1)
             worker = max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
             attackers[:] = [worker.attacker] * is_attacked
             harness.run_steps(32)
-            return sum(measure_commit_intervals(harness, lambda step_count: step_count == 12))
+            return sum(measure_commit_intervals(harness, lambda step_count: step_count == 24))
 
     monkeypatch.setattr(Session, "_execute_batch", delay_part)
     overrides = (
