@@ -6,10 +6,14 @@
 
 Virtual time charges no processor time, and reproduces the real runs: 16.06 s against 16.3 s on four stages with seed 3. So the emulated devices and links are the cause, and not this machine's cores.
 
-| Full shape at `765fa8ae`, virtual time | Step | Flow ends | Audits end: median stage | Slowest middle stage | Last stage |
-|---|--:|--:|--:|--:|--:|
-| Seed 0 | 15.24 | 26.9 | 42 | 55.6 | 51.8 |
-| Seed 1 | 15.68 | 25.6 | 40 | 43.8 | 60.7 |
+| Full shape in virtual time | Step | Attempt / 4 | Flow ends | Audits end: median stage | Slowest middle stage | Last stage |
+|---|--:|--:|--:|--:|--:|--:|
+| `765fa8ae`, seed 1 | 15.68 | 16.2 | 25.6 | 40 | 43.8 | 60.7 |
+| `765fa8ae`, seed 0 | 15.24 | 15.3 | 26.9 | 42 | 55.6 | 51.8 |
+| Moves and waiting audits, seed 0 | 14.80 | 14.8 | 29.7 | 41 | 45.5 | 54.5 |
+| `117d3575`, seed 0 | 15.39 | 14.5 | 28.5 | 40 | 46.1 | 52.9 |
+
+Each row is one run of 12 timed steps. Commits come in bursts, so the attempts are steadier: the last row ends with a gap of 25.7 s, and its 11 intervals have a mean of 14.4 s.
 
 ## The limit
 
@@ -63,6 +67,18 @@ The rejected variants were never committed. Moves alone gain nothing on a quiet 
 They help a middle stage with uneven downlinks: the audits of seed 0's stage 10 ended at 40.3 s, and no longer at 55.6 s.
 The checks and moves take 4% of a virtual run's processor time. About a quarter of the reviews move, and 3% of those have begun.
 
+## Real processes
+
+Two stages of 30 workers with 6 attackers ran at a sixteenth of the speed, on three or four cores of a machine that other jobs were using. Each row is one run.
+
+| Code | Seed | Load average on 32 cores | Step | Mean attempt / 4 | Late workers | CPU time, s |
+|---|--:|--:|--:|--:|--:|--:|
+| `765fa8ae` | 3 | About 35 | 16.8 | 16.3 | 0 | 1,171 |
+| New, beside a test suite on the same cores | 3 | Up to 100 | 18.0 | 18.5 | 14 | 1,456 |
+| New | 3 | About 55 | 13.6 | 13.3 | 1 | 1,565 |
+
+Each evicted all attackers within seven attempts, and no honest worker. I did not find out how much of the added CPU time is the load, and how much the new code.
+
 ## Wrong guesses
 
 - **Choosing the fastest auditors seemed to be the gain.** The secret draw already balanced the load, because it omits the busiest 29%.
@@ -80,3 +96,5 @@ Replies out of order could win the last two, which are 0.8 s. Beyond that, only 
 | Ten computations, once evictions have lowered the quorum to 10 | 9% | It weakens the default |
 | Half as many uploads, and thus encodings | 4% | Half as many volunteers get admitted work |
 | A third more workers at the last stage | 24% | That exceeds 32 members, and `home` fixes 30 |
+
+In three of the last full run's 12 attempts, one worker with a slow downlink ended its audits 8 to 11 s after all others. I had no time to find out why those did not move.
