@@ -15,7 +15,7 @@ The first bound on a slow auditor included the time of a whole flow, for the rep
 A moved request is cancelled, so its worker misses no deadline and gets no backoff. A worker that withholds audits then costs the time until the next check, and its growing wait keeps it out of the draw.
 A moved part that was already requested is sent twice. On quiet links, the test that counts bytes still finds none.
 
-With these changes except the fourth, and with [those for hand-offs](changing-links.md), a step with changing links took 17.6 s on 16 machines. I did not measure the two groups apart.
+With these changes except the fourth, and with those that move hand-offs, a step with changing links took 17.6 s on 16 machines. I did not measure the two groups apart.
 
 ## What remains
 
