@@ -12,6 +12,7 @@ from stagewise.protocol.base import Done
 from stagewise.protocol.rate import RateEstimator
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.link import LinkProfile
+from stagewise.verifier.attempt.known_answers import KnownLosses
 from stagewise.verifier.scheduling.link import Queue
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.timing import LATENCY_SAMPLE_COUNT, RequestCost, RequestKind
@@ -135,6 +136,23 @@ def test_peers_repeat_an_upload_whose_link_slows_down_after_the_flow(harness, li
     monkeypatch.setattr(StageTasks, "request_upload", request_slow_upload)
     harness.run_steps(3)
     assert claims == [None] and link.is_open
+    assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
+
+
+def test_known_losses_on_a_slowed_link_are_not_rerouted(harness, monkeypatch):
+    """Their microbatch is not among the work items of the flow."""
+    request_losses = KnownLosses._request_losses
+
+    def request_on_slow_link(known_losses, link):
+        scale_link(workers[link.worker_id], "downlink_bits_per_second", 0.005)
+        monkeypatch.setattr(KnownLosses, "_request_losses", request_losses)
+        return request_losses(known_losses, link)
+
+    monkeypatch.setattr(WorkerPool, "deactivate_link", lambda pool, link: None)
+    harness.run_steps(2)
+    workers = {find_worker_id(harness, item): item for item in harness.cluster.workers}
+    monkeypatch.setattr(KnownLosses, "_request_losses", request_on_slow_link)
+    harness.run_steps(3)
     assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
 
 

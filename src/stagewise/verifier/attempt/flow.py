@@ -103,7 +103,10 @@ class Flow:
         self._tasks.start_background(self._rerouting.watch_links())
         async with self._group:
             self._group.create_task(self._run_forward_pass())
-            passed = await self._run_pass(Direction.BACKWARD)
+            try:
+                passed = await self._run_pass(Direction.BACKWARD)
+            finally:
+                self._rerouting.is_flow_running = False
             self._rerouting.release_delayed_shares()
             for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.
                 task.cancel()

@@ -28,6 +28,8 @@ class Rerouting:
         self._assigned_count = microbatch_count
         """A moved microbatch also keeps its memory on the first worker."""
         self._superseded: set[WorkItem] = set()
+        self.is_flow_running = True
+        """Later passes, such as that of the known losses, belong to no share."""
         self._planned_speeds = {link: link.timing.speed for link in shares.active.links.values()}
         size = shares.tasks.codecs.hand_off_size
         self._cost = RequestCost(RequestKind.BACKWARD, size, size)
@@ -84,7 +86,8 @@ class Rerouting:
         ]
         shares.delayed_links = set(delayed)
         for link in delayed:
-            self._supersede_hand_offs(link, limit)
+            if self.is_flow_running:
+                self._supersede_hand_offs(link, limit)
             # Its repetition costs peers further uploads.
             self._supersede_upload(link, limit + shares.pool.capacity.upload_budget_seconds)
 
