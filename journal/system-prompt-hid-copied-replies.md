@@ -6,7 +6,7 @@ Found by a model tester, who broke [an earlier fix](faults-in-the-data-fixes.md)
 
 **Cause.** A copied reply suffices if it is three fifths of its conversation, and the system prompt counted in that fraction.
 
-**Fix.** The fraction omits each token that a passage of the template covers, in prompts and replies. Counting passages had failed, because a passage near the template is ignored too, which leaves few of a short prompt.
+**Fix.** The fraction omits each token that a passage of the template covers. [That broke two other cases](template-rule-biased-the-held-out-loss.md), and now applies only to prompts. Counting passages had failed, because a passage near the template is ignored too, which leaves few of a short prompt.
 The template is found among all passages. The sample of an eighth that a large corpus looks up would leave about a sixth of its tokens uncovered (computed for passages of 13 tokens).
 
 | The testers' scripts | Before | After |

@@ -200,6 +200,16 @@ def test_overwritten_index_is_refused(tmp_path, monkeypatch, file_limit, is_trun
         sampler.get_samples([0])
 
 
+def estimate_duplicated_fraction(directory, conversations):
+    write_chat_tokenizer(directory / "tokenizer")
+    files = [write_conversations(directory / "chat.jsonl", conversations)]
+    tokenizer, path = load_tokenizer(str(directory / "tokenizer")), directory / "chat.bin"
+    prepare_token_file(files, ReadOptions("chat", "messages"), tokenizer, path)
+    sampler = create_masked_sampler(path, sequence_length=256)
+    (fraction,) = sampler.estimate_duplicated_fractions().values()
+    return fraction
+
+
 @pytest.mark.parametrize(
     ("repeated_roles", "prompt_size", "is_duplicate"),
     [([0], 40, False), ([1], 40, False), ([0, 1], 40, True), ([1], 8, True)],
@@ -222,14 +232,7 @@ def test_conversation_is_a_near_duplicate_only_with_its_prompt_and_its_reply(
         ]
         for index, pair in enumerate(pairs * 20)
     ]
-    write_chat_tokenizer(tmp_path / "tokenizer")
-    files = [write_conversations(tmp_path / "chat.jsonl", conversations)]
-    tokenizer, path = load_tokenizer(str(tmp_path / "tokenizer")), tmp_path / "chat.bin"
-    prepare_token_file(files, ReadOptions("chat", "messages"), tokenizer, path)
-    (fraction,) = (
-        create_masked_sampler(path, sequence_length=256).estimate_duplicated_fractions().values()
-    )
-    assert fraction == is_duplicate
+    assert estimate_duplicated_fraction(tmp_path, conversations) == is_duplicate
 
 
 @pytest.mark.parametrize(("prompt_size", "is_duplicate"), [(8, True), (40, False)])
@@ -242,9 +245,43 @@ def test_copied_reply_is_a_near_duplicate_behind_a_shared_system_prompt(
         [instruction + generator.randbytes(prompt_size).hex() + str(index), reply + str(index)]
         for index, reply in enumerate(replies * 20)
     ]
-    write_chat_tokenizer(tmp_path / "tokenizer")
-    files = [write_conversations(tmp_path / "chat.jsonl", conversations)]
-    tokenizer, path = load_tokenizer(str(tmp_path / "tokenizer")), tmp_path / "chat.bin"
-    prepare_token_file(files, ReadOptions("chat", "messages"), tokenizer, path)
-    sampler = create_masked_sampler(path, sequence_length=256)
-    assert list(sampler.estimate_duplicated_fractions().values()) == [is_duplicate]
+    assert estimate_duplicated_fraction(tmp_path, conversations) == is_duplicate
+
+
+def test_copied_reply_with_a_shared_opening_is_a_near_duplicate(tmp_path):
+    generator = random.Random(0)
+    opening, *replies = (generator.randbytes(40).hex() for _ in range(101))
+    conversations = [[generator.randbytes(25).hex(), opening + reply[:50]] for reply in replies * 8]
+    assert estimate_duplicated_fraction(tmp_path, conversations) == 1
+
+
+def create_label_conversations(frequencies, label_sizes):
+    generator = random.Random(0)
+    instruction = generator.randbytes(40).hex()
+    labels = [generator.randbytes(size).hex() for size in label_sizes]
+    return [
+        [instruction + generator.randbytes(8).hex(), label]
+        for label in generator.choices(labels, frequencies, k=3000)
+    ]
+
+
+@pytest.mark.parametrize("frequent_label_size", [1, 30])
+@pytest.mark.parametrize("frequency", [5, 28])
+def test_rare_label_behind_a_shared_system_prompt_is_no_near_duplicate(
+    tmp_path, frequency, frequent_label_size
+):
+    frequencies, sizes = [frequency] * 3 + [1] * 15, [frequent_label_size] * 3 + [30] * 15
+    conversations = create_label_conversations(frequencies, sizes)
+    assert estimate_duplicated_fraction(tmp_path, conversations) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they resemble copied replies")
+def test_long_label_without_a_frequent_one_is_no_near_duplicate(tmp_path):
+    conversations = create_label_conversations([1] * 40, [30] * 40)
+    assert estimate_duplicated_fraction(tmp_path, conversations) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they resemble rare labels")
+def test_copied_reply_beside_a_frequent_label_is_a_near_duplicate(tmp_path):
+    conversations = create_label_conversations([100] + [1] * 400, [30] * 401)
+    assert estimate_duplicated_fraction(tmp_path, conversations) > 0.5

@@ -7,6 +7,7 @@ tokens. See journal/near-duplicates.md.
 
 import functools
 import math
+from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,8 +22,8 @@ from stagewise.model.labels import mark_counted
 MIN_SHARED_FRACTION = 0.4
 """Of the passages of a near-duplicate."""
 MIN_REPLY_FRACTION = 0.6
-"""If the replies are this much of a conversation outside its template, another prompt does not make
-it distinct."""
+"""If the replies are this much of a conversation, another prompt does not make it distinct. The
+prompts' template is excluded, unless the source has a frequent label."""
 PASSAGE_ENTROPY_RATIO = 5
 """A passage has this many times the bits that a position in the mixture needs, by the entropy of
 single tokens. Independent text then rarely has the same passage."""
@@ -89,14 +90,26 @@ def _mark_long_replies(text: HeldOutText, length: int) -> np.ndarray:
     """Return whether the counted tokens of each segment reach `MIN_REPLY_FRACTION`."""
     if (is_counted := mark_counted(text.tokens)).all():
         return np.ones(len(text.segments), bool)
-    _, ends, _, is_template = _hash_passages(text, length, KEY_COUNT - 1)
-    end_counts = np.append(0, np.bincount(ends[is_template], minlength=len(is_counted) + length))
-    end_counts = end_counts.cumsum()
-    is_own = (end_counts[length:] == end_counts[:-length])[: len(is_counted)]
-    reply_counts, counts = (
-        np.bincount(text.segment_indices, item) for item in (is_own & is_counted, is_own)
-    )
-    return reply_counts >= MIN_REPLY_FRACTION * counts
+    reply_counts = np.bincount(text.segment_indices[is_counted], minlength=len(text.segments))
+    is_prompt = ~is_counted
+    # A frequent label is a template and stays, so omitting more rare ones would lower the loss.
+    if not _has_template_reply(text.tokens[is_counted], reply_counts):
+        _, ends, _, is_template = _hash_passages(text, length, KEY_COUNT - 1)
+        end_counts = np.bincount(ends[is_template] + 1, minlength=len(is_counted) + length).cumsum()
+        is_prompt &= end_counts[length:] == end_counts[:-length]
+    prompt_counts = np.bincount(text.segment_indices, is_prompt)
+    return reply_counts >= MIN_REPLY_FRACTION * (reply_counts + prompt_counts)
+
+
+def _has_template_reply(reply_tokens: np.ndarray, reply_counts: np.ndarray) -> bool:
+    """Return whether one whole reply is as frequent as a template. Counts are by segment."""
+    replies = np.split(reply_tokens, reply_counts.cumsum()[:-1])
+    counts = Counter(reply.tobytes() for reply in replies if len(reply))
+    return max(counts.values(), default=0) >= _get_min_template_count(len(reply_counts))
+
+
+def _get_min_template_count(segment_count: int) -> float:
+    return max(MIN_TEMPLATE_COUNT, TEMPLATE_FRACTION * segment_count)
 
 
 def _sample_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.ndarray, ...]:
@@ -123,7 +136,7 @@ def _hash_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.nd
     hashes, ends = hashes[hashes <= max_hash], ends[hashes <= max_hash]
     indices, ordinals = text.segment_indices[ends], np.unique(hashes, return_inverse=True)[1]
     first_indices = np.unique(ordinals * len(text.segments) + indices, return_index=True)[1]
-    min_count = max(MIN_TEMPLATE_COUNT, TEMPLATE_FRACTION * len(text.segments))
+    min_count = _get_min_template_count(len(text.segments))
     return hashes, ends, first_indices, np.bincount(ordinals[first_indices])[ordinals] >= min_count
 
 
