@@ -22,7 +22,6 @@ from stagewise.cli.worker_output import queue_standard_streams
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
-    VERIFIERS_FILE_NAME,
     discard_unused_invitation,
     open_identity,
     save_invitation,
@@ -159,8 +158,7 @@ def command(
         click.echo(KERNEL_NOTICE)
         if not (directory / INVITATION_FILE_NAME).exists():  # Only an admission replaces it.
             save_invitation(directory, invitation)
-        is_enrolled = (directory / VERIFIERS_FILE_NAME).exists()
-        supervisor = Supervisor(run_once, limits, DataUsage(directory), is_enrolled=is_enrolled)
+        supervisor = Supervisor(run_once, limits, DataUsage(directory))
         with _exit_on_worker_error():
             try:
                 run_event_loop(_run_with_display(supervisor, output))

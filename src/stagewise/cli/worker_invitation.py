@@ -11,7 +11,6 @@ import filelock
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
-    LOCK_FILE_NAME,
     find_last_state_directory,
     get_default_state_directory,
     read_invitation,
@@ -19,6 +18,8 @@ from stagewise.deployment.nodes.volunteer import (
 from stagewise.transport.invitation import Invitation
 
 PROMPT_ARGUMENT = "-"
+SELECTION_LOCK_FILE_NAME = "selection.lock"
+"""Distinct from the identity lock, because the base directory can be a worker's `--state-dir`."""
 PIPE_TIMEOUT_SECONDS = 5.0
 """Under `ssh` or `docker run -i`, standard input is a pipe to which nothing writes."""
 
@@ -36,7 +37,7 @@ def select_invitation(
     """
     last_directory, base_directory = directory, _get_base_directory()
     if not (argument or directory) and base_directory.exists():
-        selection.enter_context(filelock.FileLock(base_directory / LOCK_FILE_NAME))
+        selection.enter_context(filelock.FileLock(base_directory / SELECTION_LOCK_FILE_NAME))
         last_directory = find_last_state_directory(base_directory)
     if not argument and last_directory and (last_directory / INVITATION_FILE_NAME).exists():
         argument = _read_piped_line()

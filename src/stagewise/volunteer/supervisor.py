@@ -19,8 +19,6 @@ GPU_SAMPLE_SECONDS = 1.0
 SAVE_INTERVAL_SECONDS = 5.0
 DRAIN_CAP_FRACTION, ABORT_CAP_FRACTION = 0.97, 0.99
 """Of the monthly cap. A drain transfers more bytes, and the count lags behind the sockets."""
-ENROLMENT_TIMEOUT_SECONDS = 300.0
-"""How long a new worker tries to enrol during a pause, including the start of its process."""
 MEMORY_RETRY_DELAY = datetime.timedelta(minutes=5)
 
 RunNode = Callable[[WorkerProgress, asyncio.Event], Coroutine[Any, Any, None]]
@@ -48,10 +46,7 @@ class Supervisor:
         limits: Limits,
         usage: DataUsage,
         get_local_time: Callable[[], datetime.datetime] = datetime.datetime.now,
-        is_enrolled: bool = True,
     ) -> None:
-        """Unless `is_enrolled`, the node enrols during a pause too, as an invitation can expire."""
-        self._needs_enrolment = not is_enrolled
         self.progress, self.limits, self.stop = WorkerProgress(), limits, asyncio.Event()
         self.pause: Pause | None = None
         self.is_node_running = False
@@ -86,16 +81,11 @@ class Supervisor:
         drain = asyncio.Event()
         self.progress.activity, self.is_node_running = "starting", True
         node = asyncio.create_task(self._run_node(self.progress, drain))
-        initial_bytes, get_time = self._counted_bytes, asyncio.get_running_loop().time
-        enrolment_deadline = get_time() + ENROLMENT_TIMEOUT_SECONDS
+        initial_bytes = self._counted_bytes
         while not node.done():
             self.pause = self._find_pause()
-            has_enrolled = self._needs_enrolment and self.progress.worker_id is not None
-            self._needs_enrolment &= not has_enrolled and get_time() < enrolment_deadline
-            if (self.pause and not self._needs_enrolment) or self.stop.is_set():
+            if self.pause or self.stop.is_set():
                 drain.set()
-            if self.pause and has_enrolled:  # It has no work yet, and would first load its stage.
-                node.cancel()
             is_at_cap = self.get_used_bytes() >= ABORT_CAP_FRACTION * self.limits.monthly_bytes
             if is_at_cap and self._counted_bytes > initial_bytes and not node.cancelling():
                 node.cancel()
