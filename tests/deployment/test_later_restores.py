@@ -4,15 +4,25 @@ import shutil
 
 import pytest
 
+from stagewise.deployment.access.exclusions import BanUnion, Exclusions
 from stagewise.deployment.access.provisioning import provision_run
 from stagewise.deployment.configuration.launch_settings import lower_quorum, read_launch_settings
+from stagewise.deployment.control import request_leader_state
 from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.ledger.reported_position import HISTORY_FILE_NAME
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.records import Enrolment, Genesis, Restore, WorkerIdentity
+from stagewise.protocol.records import (
+    CarriedEviction,
+    Enrolment,
+    Evidence,
+    Genesis,
+    Restore,
+    WorkerIdentity,
+)
 from stagewise.storage.files import read_records, read_state
+from stagewise.storage.ledger_state import LedgerState
 from tests.cluster import create_config, invoke_command
-from tests.deployment.machines import Machines
+from tests.deployment.machines import Machines, wait_until
 from tests.deployment.test_restored_history import restore_deployment, start_worker
 from tests.storage.records import write_ledger
 
@@ -104,6 +114,48 @@ def test_run_stays_paused_until_a_conflicting_revocation_is_decided(machines, tm
     assert machines.get_status()["state"] == "paused"
     invoke_command("evict", worker_id, operator)
     assert "looked unused" not in invoke_command("resume", operator)
+
+
+@pytest.mark.parametrize("decision", ["evict", "keep"])
+def test_revoked_second_invitation_is_a_conflict(machines, tmp_path, decision):
+    operator = machines.operator
+    worker_id = start_worker(machines, "worker", machines.create_invitation())
+    machines.kill_nodes("worker")
+    machines.start_worker("worker", invitation := machines.create_invitation(), invitation)
+    wait_until(lambda: request_leader_state(RunDirectory(operator)).bound_invitations)
+    machines.kill_nodes("worker")
+    invoke_command("backup", operator, "-o", tmp_path / "second/backup")
+    resume_from_backup(machines, "first")
+    invoke_command("revoke", invitation, operator)
+    restore_deployment(machines, tmp_path / "second/backup")
+    machines.wait_for_status(lambda status: status["state"] == "paused")
+    assert f"`stagewise evict {worker_id}`" in invoke_command("resume", operator, expected_status=1)
+    if decision == "evict":
+        invoke_command("evict", worker_id, operator)
+    else:
+        invoke_command("resume", operator, "--keep-revoked-workers")
+    assert "looked unused" not in invoke_command("resume", operator)
+
+
+def test_commands_accept_the_id_of_a_carried_eviction(machines):
+    worker_id = start_worker(machines, "worker", machines.create_invitation())
+    invoke_command("evict", worker_id, machines.operator, "--reason=spam")
+    machines.kill_nodes("worker")
+    resume_from_backup(machines, "first")
+    assert "spam" in invoke_command("contributions", worker_id, machines.operator)
+    assert "Its name is 'worker'" in invoke_command("evict", worker_id, machines.operator)
+
+
+def test_key_that_was_evicted_in_two_histories_is_carried_once():
+    evidence, state = Evidence("operator", 0, 0, 0.0, 0.0, ""), LedgerState()
+    evictions = [
+        CarriedEviction(WorkerIdentity(i, 0, b"key", str(i), ""), evidence, 0) for i in (0, 9)
+    ]
+    bans = BanUnion(state)
+    bans.add_exclusions(Exclusions("run", "", {}, evictions=tuple(evictions)))
+    assert [item.evictions for item in bans.list_missing_revocations(state)] == [(evictions[1],)]
+    state.carried_evictions = {0: evictions[0]}
+    assert not bans.list_missing_revocations(state)
 
 
 def test_copy_of_a_restored_node_replaces_the_wal_of_an_earlier_copy(machines, tmp_path):

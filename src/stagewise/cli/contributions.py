@@ -24,9 +24,10 @@ def command(
     """List the committed steps that a worker contributed to. `status` lists the worker IDs."""
     with open_ledger(run_directory) as ledger:
         state = ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
-        if worker_id not in state.workers:
+        carried = state.carried_evictions.get(worker_id)
+        if not (worker := carried.worker if carried else state.workers.get(worker_id)):
             raise click.ClickException(f"worker {worker_id} is not enrolled in this run")
-        stage_index = state.workers[worker_id].stage_index
+        stage_index = worker.stage_index
 
         def get_roles(commit: Commit) -> tuple[bool, bool]:
             return (
@@ -39,7 +40,7 @@ def command(
     audited_steps = [step for step, (_, is_auditor) in enumerate(roles) if is_auditor]
     accepted_count = state.accepted_microbatch_counts.get(worker_id, 0)
     audited_count = state.audited_microbatch_counts.get(worker_id, 0)
-    eviction = state.evictions.get(worker_id)
+    eviction = carried or state.evictions.get(worker_id)
     if is_json:
         result = {
             "worker_id": worker_id,

@@ -26,7 +26,6 @@ def command(run_directory: RunDirectory, worker_id: int, reason: str) -> None:
     """
     with advise_repetition(run_directory):
         call_leader(run_directory, EvictWorker(worker_id, reason), Done)
-        state = store_eviction(run_directory, worker_id)
+        worker = store_eviction(run_directory, worker_id)
     click.echo(f"Worker {worker_id} is evicted.")
-    worker, name = state.workers[worker_id], state.get_worker_name(worker_id)
-    click.echo(f"Its name is {name!r}, and its invitation {worker.invitation_id}.")
+    click.echo(f"Its name is {worker.name!r}, and its invitation {worker.invitation_id}.")

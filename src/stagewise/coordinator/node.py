@@ -55,6 +55,7 @@ from stagewise.protocol.storage import GetCoordinatorStatus, GetLedgerState, Led
 from stagewise.storage.election import RecordsLostError
 from stagewise.storage.errors import LeadershipLostError, RecordError, RunEndedError, StorageError
 from stagewise.storage.ledger import Ledger
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.machines import Locator
 from stagewise.storage.receipts import get_operator_position
@@ -293,9 +294,7 @@ class Coordinator:
         if isinstance(message, RemoveVerifiers):
             return self._remove_verifiers(self._leader, connection, message.names)
         if isinstance(message, EvictWorker):
-            step = self._ledger.state.committed_step_count
-            evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
-            return _evict_worker(self._leader, EvictionDecision(message.worker_id, evidence))
+            return _evict_worker(self._leader, self._ledger.state, message)
         if isinstance(message, RecordInvitations):
             return self._record_invitations(message.batch)
         if isinstance(message, RevokeInvitations):
@@ -436,9 +435,12 @@ def _is_permanent_error(error: BaseException) -> bool:
     return isinstance(error, StorageError) and not isinstance(error, RecordError)
 
 
-async def _evict_worker(leader: Leader, decision: EvictionDecision) -> Done:
-    with _convert_ledger_errors():
-        await leader.strikes.record_evictions([decision])
+async def _evict_worker(leader: Leader, state: LedgerState, request: EvictWorker) -> Done:
+    step = state.committed_step_count
+    evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, request.reason)
+    if request.worker_id not in state.carried_evictions:
+        with _convert_ledger_errors():
+            await leader.strikes.record_evictions([EvictionDecision(request.worker_id, evidence)])
     return Done()
 
 

@@ -298,12 +298,15 @@ class LedgerContents(msgspec.Struct):
 
     def list_conflicting_workers(self) -> list[WorkerIdentity]:
         """Return the workers in `revocation_conflicts` that are neither kept nor evicted."""
-        return [
-            worker
-            for worker in self.workers.values()
-            if self.revocation_conflicts.get(worker.invitation_id)
-            and worker.worker_id not in self.evictions
-        ]
+        return [self.workers[key] for key in sorted(set(self.get_open_conflicts().values()))]
+
+    def get_open_conflicts(self) -> dict[str, int]:
+        """Return the worker ID of each undecided `revocation_conflicts` item, by invitation ID."""
+        return {
+            invitation_id: worker_id
+            for invitation_id, worker_id in self.get_invitation_workers().items()
+            if self.revocation_conflicts.get(invitation_id) and worker_id not in self.evictions
+        }
 
     def get_invitation_workers(self) -> dict[str, int]:
         """Return the ID of the worker that used each invitation, by invitation ID."""

@@ -77,7 +77,7 @@ def get_exclusions(state: LedgerState) -> Exclusions:
         for key in sorted(state.revoked_invitation_ids)
     }
     keys = state.revoked_keys | {state.workers[key].public_key for key in state.evictions}
-    conflict_ids = [worker.invitation_id for worker in state.list_conflicting_workers()]
+    conflict_ids = state.get_open_conflicts().keys()
     evictions = [
         CarriedEviction(
             replace(state.workers[key], name=state.get_worker_name(key), draw_key=0),
@@ -102,7 +102,8 @@ class BanUnion:
 
     def __init__(self, state: LedgerState) -> None:
         """`state` has the enrolments with which a revocation can conflict."""
-        self._worker_ids = {item.invitation_id: key for key, item in state.workers.items()}
+        self._worker_ids = state.get_invitation_workers()
+        self._bound_ids = set(state.bound_invitations)
         self.invitations: dict[str, Evidence | None] = {}
         self.evicted_keys: set[bytes] = set()
         self.evictions: dict[int, CarriedEviction] = {}
@@ -114,8 +115,11 @@ class BanUnion:
         self.evicted_keys.update(exclusions.evicted_keys)
         self.evictions |= {item.worker.worker_id: item for item in exclusions.evictions}
         for key, evidence in exclusions.invitations.items():
+            # A worker's ID does not show in which history it used a further invitation.
             is_conflict = key in self._worker_ids and (
-                self._worker_ids[key] < exclusions.history_id or key in exclusions.conflict_ids
+                self._worker_ids[key] < exclusions.history_id
+                or key in exclusions.conflict_ids
+                or key in self._bound_ids
             )
             if is_conflict and not evidence:
                 self.conflict_ids.add(key)
@@ -137,12 +141,15 @@ class BanUnion:
         unknown_keys = sorted(
             self.evicted_keys.difference(state.workers_by_key, state.revoked_keys)
         )
-        evictions = [
-            item
+        listed_keys = {item.worker.public_key for item in state.carried_evictions.values()}
+        listed_keys.update(state.workers_by_key)
+        # One key has a worker ID in each history in which it enrolled.
+        evictions_by_key = {
+            item.worker.public_key: item
             for key, item in sorted(self.evictions.items())
             if not (key in state.workers or key in state.carried_evictions)
-            and item.worker.public_key not in state.workers_by_key
-        ]
+        }
+        evictions = [item for key, item in evictions_by_key.items() if key not in listed_keys]
         conflict_ids = self.conflict_ids - state.revocation_conflicts.keys()
         return [
             *map(Revocation, split_invitation_ids(revoked_ids)),
@@ -159,10 +166,14 @@ class BanUnion:
         """Return a decision for each banned worker that `state` admits."""
         step, invitations = state.committed_step_count, self.invitations
         revocation = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, "its invitation was revoked")
+        bans: dict[int, Evidence | None] = {}
+        for key, worker_id in state.get_invitation_workers().items():
+            if key in invitations:
+                bans[worker_id] = bans.get(worker_id) or invitations[key]
         return [
-            EvictionDecision(worker.worker_id, invitations.get(worker.invitation_id) or revocation)
+            EvictionDecision(worker.worker_id, bans.get(worker.worker_id) or revocation)
             for worker in state.workers.values()
-            if (worker.invitation_id in invitations or worker.public_key in self.evicted_keys)
+            if (worker.worker_id in bans or worker.public_key in self.evicted_keys)
             and worker.worker_id not in state.evictions
         ]
 
@@ -255,13 +266,14 @@ def advise_repetition(run_directory: RunDirectory) -> Iterator[None]:
         ) from error
 
 
-def store_eviction(run_directory: RunDirectory, worker_id: int) -> LedgerState:
-    """Store the ban of a worker that was just evicted, and return the state that has it."""
+def store_eviction(run_directory: RunDirectory, worker_id: int) -> WorkerIdentity:
+    """Store the ban of a worker that was just evicted, and return the worker."""
     state = request_leader_state(run_directory)
-    if worker_id not in state.evictions:
+    workers = {item.worker.worker_id: item.worker for item in get_exclusions(state).evictions}
+    if worker_id not in workers:
         raise DeploymentError("a replaced leader answered.")
     store_exclusions(run_directory, state)
-    return state
+    return workers[worker_id]
 
 
 def repeat_exclusions(
@@ -291,7 +303,7 @@ def repeat_exclusions(
         state = request_leader_state(run_directory)
     if (workers := state.list_conflicting_workers()) and not keeps_revoked_workers:
         raise DeploymentError("\n".join([*describe_conflicts(workers), CONFLICT_ADVICE]))
-    kept_ids = (worker.invitation_id for worker in workers)
+    kept_ids = state.get_open_conflicts()
     _request_revocations(run_directory, _create_conflict_records(kept_ids, is_open=False))
     return len(decisions), sum(len(item.invitation_ids) for item in revocations)
 

@@ -94,11 +94,8 @@ class SurvivingExclusions(BanUnion):
             *(i.worker_id for i in self.list_missing_evictions(state)),
         }
         conflict_ids = self.conflict_ids.union(state.revocation_conflicts)
-        return [
-            worker
-            for worker in state.workers.values()
-            if worker.invitation_id in conflict_ids and worker.worker_id not in excluded_ids
-        ]
+        worker_ids = {item for key, item in self._worker_ids.items() if key in conflict_ids}
+        return [state.workers[key] for key in sorted(worker_ids - excluded_ids)]
 
     def read_directory(self, directory: Path, accepts_copies: bool = False) -> None:
         """Read the ledgers, stored bans and event logs at any depth below `directory`.
