@@ -8,7 +8,6 @@ import re
 import secrets
 import shutil
 import sys
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -120,6 +119,18 @@ def rename_tree(source: Path, destination: Path) -> None:
 
 
 @contextlib.contextmanager
+def create_temporary_directory(parent: Path, prefix: str = STAGING_PREFIX) -> Iterator[Path]:
+    """Unlike `tempfile.TemporaryDirectory`, this also cleans up after a signal during `mkdir`."""
+    directory = parent.absolute() / f"{prefix}{secrets.token_hex(8)}"
+    try:
+        directory.mkdir(PRIVATE_DIRECTORY_MODE)
+        yield directory
+    finally:
+        if directory.exists():
+            shutil.rmtree(directory)
+
+
+@contextlib.contextmanager
 def stage_directory(destination: Path, last_name: str, is_private: bool = False) -> Iterator[Path]:
     """Yield a directory, and then move its contents durably to the absent or empty `destination`.
 
@@ -135,9 +146,9 @@ def stage_directory(destination: Path, last_name: str, is_private: bool = False)
         _reserve_directory(destination, is_private)
         if parent == destination
         else contextlib.nullcontext(),
-        tempfile.TemporaryDirectory(prefix=prefix, dir=parent) as temporary_directory,
+        create_temporary_directory(parent, prefix) as temporary_directory,
     ):
-        directory = Path(temporary_directory, "contents")
+        directory = temporary_directory / "contents"
         directory.mkdir(PRIVATE_DIRECTORY_MODE if is_private else 0o777)
         yield directory
         if parent != destination:

@@ -5,7 +5,6 @@ native thread pool, a bounded number ahead of the writer. The output depends onl
 """
 
 import collections
-import tempfile
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -23,7 +22,7 @@ from stagewise.data.documents import Fragment, ReadOptions, read_fragments
 from stagewise.data.errors import DataError
 from stagewise.data.token_files import write_megatron_index
 from stagewise.data.tokenizer import EncodedBatch, Tokenizer, hash_chat_template, hash_encoding
-from stagewise.files import create_directory, rename_tree, sync_tree
+from stagewise.files import create_directory, create_temporary_directory, rename_tree, sync_tree
 from stagewise.model.labels import get_token_ids, mark_counted
 
 BATCH_CHARACTER_COUNT = 1 << 21
@@ -116,8 +115,8 @@ def prepare_token_file(
 ) -> TokenFileMetadata:
     """Writes `output_file` and its two companions. On an error, existing files are unchanged."""
     create_directory(output_file.parent)
-    with tempfile.TemporaryDirectory(prefix=".prepare-", dir=output_file.parent) as directory:
-        token_file = Path(directory, output_file.name)
+    with create_temporary_directory(output_file.parent, ".prepare-") as directory:
+        token_file = directory / output_file.name
         if options.format_name == "chat":
             limit = length_limit or LengthLimit()
             metadata = _write_conversations(

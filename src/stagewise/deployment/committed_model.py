@@ -267,7 +267,7 @@ def open_committed_model(
         for remaining_count in reversed(range(STAGING_ATTEMPT_COUNT)):
             try:
                 weights, state = _fetch_weights(
-                    run_directory, config, step, Path(staging), allows_outdated
+                    run_directory, config, step, staging, allows_outdated
                 )
                 break
             except StageUnavailableError:
@@ -276,7 +276,7 @@ def open_committed_model(
         if step in state.discarded_checkpoints:
             logger.warning("Step %d is the pinned one, from before a rollback.", step)
         # The verifiers' metadata takes precedence over the run directory's.
-        for directory in (run_directory, RunDirectory(Path(staging))):
+        for directory in (run_directory, RunDirectory(staging)):
             config = resolve_checkpoint(directory, config)
         yield CommittedModel(run_directory, config, weights, state)
 

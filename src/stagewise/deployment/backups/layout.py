@@ -34,6 +34,7 @@ from stagewise.deployment.run_directory import (
 from stagewise.deployment.transfers.object_store import Location
 from stagewise.files import (
     create_directory,
+    create_temporary_directory,
     has_contents,
     replace_file,
     sync_directory,
@@ -100,8 +101,8 @@ def read_portable_run_file(run_directory: RunDirectory) -> str:
 def write_ledger(directory: Path, entries: Iterable[Entry]) -> None:
     """Create the ledger of `directory` atomically, with all of `entries` confirmed."""
     create_directory(directory)
-    with tempfile.TemporaryDirectory(dir=directory) as staging:
-        with closing(LedgerFile(Path(staging))) as file:
+    with create_temporary_directory(directory) as staging:
+        with closing(LedgerFile(staging)) as file:
             iterator = iter(entries)
             while batch := list(islice(iterator, MAX_BATCH_COUNT)):
                 file.append(batch[0].index, [entry.data for entry in batch])

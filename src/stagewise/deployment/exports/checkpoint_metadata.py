@@ -20,7 +20,7 @@ from stagewise.deployment.control import PENDING_START
 from stagewise.deployment.ledger.quorum_read import LedgerView, open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.transfers.blob_transfer import transfer_blobs
-from stagewise.files import rename_tree
+from stagewise.files import create_temporary_directory, rename_tree
 from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import compute_checkpoint_fingerprint
 from stagewise.model.metadata import (
@@ -122,7 +122,7 @@ def _replace_metadata(parent: Path, files: Mapping[str, bytes]) -> None:
     with contextlib.suppress(CheckpointError):
         if read_checkpoint_metadata(str(directory.resolve())) == files:
             return
-    with tempfile.TemporaryDirectory(prefix=".staging-", dir=parent) as staging:
-        write_checkpoint_metadata(Path(staging, directory.name), files)
+    with create_temporary_directory(parent) as staging:
+        write_checkpoint_metadata(staging / directory.name, files)
         shutil.rmtree(directory, ignore_errors=True)
-        rename_tree(Path(staging, directory.name), directory)
+        rename_tree(staging / directory.name, directory)

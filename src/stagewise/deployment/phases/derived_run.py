@@ -1,6 +1,5 @@
 """The initial weights, the settings and the lineage of a run from `init --from-run`."""
 
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -19,7 +18,7 @@ from stagewise.deployment.ledger.quorum_read import read_current_state
 from stagewise.deployment.phases.derivation import get_weights_path, read_derivation
 from stagewise.deployment.phases.lineage import Lineage, store_lineage
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.files import STAGING_PREFIX, rename_tree
+from stagewise.files import create_temporary_directory, rename_tree
 from stagewise.protocol.settings import SettingValues, flatten_config, group_sections
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import select_members
@@ -128,8 +127,8 @@ def update_initial_weights(
         return False
     step = None if ended.committed_step_count else 0  # A rollback can end the run at step 0.
     tokenizer_name = derivation.tokenizer_name and str(checkpoint)
-    with tempfile.TemporaryDirectory(prefix=STAGING_PREFIX, dir=run_directory.path) as name:
-        staging, requested = Path(name, checkpoint.name), flatten_config(config)
+    with create_temporary_directory(run_directory.path) as directory:
+        staging, requested = directory / checkpoint.name, flatten_config(config)
         derived = export_initial_weights(source, step, staging, requested, tokenizer_name, False)
         if read_provenance(staging) != expected:
             raise DeploymentError(f"{source.path} has changed since its end. Repeat the command.")

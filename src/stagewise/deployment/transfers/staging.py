@@ -16,7 +16,7 @@ from pathlib import Path
 
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.transfers.object_store import Location, ObjectDirectory
-from stagewise.files import STAGING_PREFIX, stage_directory
+from stagewise.files import create_temporary_directory, stage_directory
 
 LOCK_PREFIX = "upload-incomplete-"
 UPLOAD_CONCURRENCY = 4
@@ -81,10 +81,10 @@ class _Upload(Staging):
             self._uploads.popleft().result()
 
 
-def create_scratch_directory(parent: Path) -> "tempfile.TemporaryDirectory[str]":
+def create_scratch_directory(parent: Path) -> contextlib.AbstractContextManager[Path]:
     """Prefer `parent`, because /tmp may be too small."""
-    directory = parent if os.access(parent, os.W_OK) else None
-    return tempfile.TemporaryDirectory(prefix=STAGING_PREFIX, dir=directory)
+    is_writable = os.access(parent, os.W_OK)
+    return create_temporary_directory(parent if is_writable else Path(tempfile.gettempdir()))
 
 
 @contextlib.contextmanager
@@ -102,7 +102,7 @@ def stage_output(output: Location, last_name: str, scratch_parent: Path) -> Iter
             raise
     with create_scratch_directory(scratch_parent) as directory:
         executor = ThreadPoolExecutor(UPLOAD_CONCURRENCY)
-        upload = _Upload(Path(directory), output, executor)
+        upload = _Upload(directory, output, executor)
         try:
             # Of two commands that each write a lock and then list, one or both see the other's.
             output.create_empty_file(lock_name)
