@@ -26,6 +26,7 @@ We had expected the planner to end the stalls of seeds 0 and 7 in `tests/simulat
 | 2 stay, 4 move | 2 of 6 members | The same bug in the donor: two colluders are those that stay in 1 of 15 draws |
 | 3 move, and count as a quorum *of their donor* | 3 of the donor's 6, which include an honest one | Sound on paper if the bound holds in every stage. But the target's verifier does not know the donor's members, and the script's donor, with 2 hostile of 5, would pass its breach on. Not built |
 
-The test therefore demanded a commit by a possibly hostile third. It now gives the donor a newcomer if fewer than 7 honest workers are left, and has the same faults, moves and checks otherwise.
+The test therefore demanded a commit by a possibly hostile third. It first gave the donor a newcomer whenever fewer than 7 honest workers were left, which a model tester judged weaker: it would hide any other stall.
+Now the newcomer comes only after a stall that names the shortage, with fewer than 7 live workers. `run_below_its_quorums_stalls` forces that stall, and its end, for any seed.
 
 **Tests.** `two_colluders_that_move_in`, `only_above_a_third` and `colluders_that_move_back` in `tests/verifier/test_members.py`; `raised_quorum` in `tests/coordinator/test_rebalancing.py`.
