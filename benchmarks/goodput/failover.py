@@ -6,8 +6,10 @@ The cluster has a standby of each. Prints one JSON line, in seconds of the 7B ru
 """
 
 import argparse
+import bisect
 import json
 import signal
+import statistics
 import tempfile
 import time
 from pathlib import Path
@@ -40,17 +42,28 @@ def fail_nodes(
 def summarize_failovers(
     records: list[AnyRecord], kill_times: dict[str, float], step_count: int, time_scale: float
 ) -> dict[str, object]:
-    """The lost step times include the failover timeout."""
+    """Fit parallel lines to the commits before and after each fault, because they come in bursts.
+
+    The lost step times are the offset between two lines. They include the failover timeout.
+    """
     times = [item.unix_time for item in records if isinstance(item, Commit)]
-    earlier = [item for item in times if item < kill_times["verifier"]][-step_count - 1 :]
-    step_seconds = (earlier[-1] - earlier[0]) / (len(earlier) - 1)
+    starts = [bisect.bisect(times, fault_time) for fault_time in kill_times.values()]
+    segments = [range(start, start + step_count) for start in (starts[0] - step_count, *starts)]
+    segment_times = [[times[index] for index in segment] for segment in segments]
+    step_seconds = statistics.mean(
+        statistics.linear_regression(*points).slope
+        for points in zip(segments, segment_times, strict=True)
+    )
+    offsets = [
+        statistics.mean(times[index] / step_seconds - index for index in segment)
+        for segment in segments
+    ]
     result: dict[str, object] = {"step_seconds": round(time_scale * step_seconds, 2)}
-    for role, kill_time in kill_times.items():
-        previous_time = max(item for item in times if item < kill_time)
-        later = [item for item in times if item > kill_time][:step_count]
-        lost_count = (later[-1] - previous_time) / step_seconds - len(later)
-        result[f"{role}_lost_step_count"] = round(lost_count, 1)
-        result[f"{role}_commit_seconds"] = [round(time_scale * (t - kill_time)) for t in later]
+    for index, (role, fault_time) in enumerate(kill_times.items(), 1):
+        result[f"{role}_lost_step_count"] = round(offsets[index] - offsets[index - 1], 1)
+        result[f"{role}_commit_seconds"] = [
+            round(time_scale * (item - fault_time)) for item in segment_times[index]
+        ]
     return result
 
 
