@@ -37,6 +37,28 @@ def wait_for_owner(machines, name):
     machines.wait_for_more_steps(2)
 
 
+def get_owner(status):
+    return status["stages"][0]["owner"]
+
+
+def wait_until_healthy(machines):
+    """Each verifier has then stored a later step's record, and reported its capacity."""
+    step_count = machines.wait_for_more_steps(2)["committed_step_count"]
+    for name in ("verifier-0", "verifier-1", "verifier-2"):
+        directory = get_node_directory(machines, name)
+        wait_until(lambda path=directory: read_state(path).committed_step_count >= step_count)
+    return machines.wait_for_status(lambda status: "verifier-" not in str(status["warnings"]))
+
+
+def return_stage(machines):
+    """Require that verifier-0 can serve again. A stage stays on its substitute until that fails."""
+    if (owner := get_owner(wait_until_healthy(machines))) != "verifier-0":
+        machines.kill_nodes(owner)
+        wait_for_owner(machines, "verifier-0")
+        machines.start_nodes(owner)
+        wait_until_healthy(machines)
+
+
 def wait_for_stall(machines, *texts):
     machines.wait_for_status(lambda status: all(text in str(status["stalls"]) for text in texts))
 
@@ -57,7 +79,6 @@ def test_stage_is_served_only_where_it_can_be(machines):
     check_unwritable_ledger(machines)
     check_shortage(machines, "--memory-gb=0.3", "of memory for stage 0 and has 300.0 MB")
     check_shortage(machines, "--disk-gb=0.003", "disk")
-    restart_verifier(machines, "verifier-1")
     check_move_during_a_load(machines)
 
 
@@ -70,21 +91,22 @@ def check_read_only_ledger_header(machines):
     content[18] ^= 1
     (directory / "ledger.sqlite").write_bytes(content)
     machines.start_nodes("verifier-0")
-    wait_for_owner(machines, "verifier-0")
-    assert "its write version is 3" in machines.read_output("verifier-0")
+    wait_until(lambda: "its write version is 3" in machines.read_output("verifier-0"))
+    return_stage(machines)
 
 
 def check_unwritable_ledger(machines):
     restart_verifier(machines, "verifier-0")
     set_file_size_limit(machines, "verifier-0", 4096)
     wait_until(lambda: "The ledger mirror" in machines.read_output("verifier-0"))
-    wait_for_owner(machines, "verifier-1")
-    set_file_size_limit(machines, "verifier-1", 4096)
-    wait_for_stall(machines, "verifier-1 cannot write")
-    set_file_size_limit(machines, "verifier-1", UNLIMITED)
+    machines.wait_for_status(lambda status: get_owner(status) != "verifier-0")
+    owner = get_owner(machines.wait_for_more_steps(2))
+    set_file_size_limit(machines, owner, 4096)
+    wait_for_stall(machines, f"{owner} cannot write")
+    set_file_size_limit(machines, owner, UNLIMITED)
     assert machines.wait_for_more_steps(2)["stages"][0]["owner"] != "verifier-0"
     set_file_size_limit(machines, "verifier-0", UNLIMITED)
-    wait_for_owner(machines, "verifier-0")
+    return_stage(machines)
 
 
 def check_shortage(machines, option, cause):
@@ -98,8 +120,10 @@ def check_shortage(machines, option, cause):
     restart_verifier(machines, "verifier-2")
     status = machines.wait_for_more_steps(2)
     assert "verifier-2" in (status["stages"][0]["owner"], status["stages"][0]["backup"])
-    restart_verifier(machines, "verifier-0")
-    wait_for_owner(machines, "verifier-0")
+    for name in ("verifier-1", "verifier-0"):
+        restart_verifier(machines, name)
+        machines.wait_for_more_steps(2)
+    return_stage(machines)
 
 
 def check_move_during_a_load(machines):
