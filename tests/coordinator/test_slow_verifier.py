@@ -317,3 +317,12 @@ def test_disk_that_was_hung_regains_its_stage_without_a_backoff():
         machine.disk.resume_files()
         run_for_seconds(harness, OBSERVATION_SECONDS)
         assert harness.totals.state.placements[1].owner == machine.name
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a timeout has no backoff")
+def test_stage_does_not_return_to_a_link_on_which_polls_time_out():
+    with create_harness(*LINK_OVERRIDES[:2], verifier_count=STAGE_COUNT) as harness:
+        moves, machine = record_moves(harness), harness.cluster.verifiers[1]
+        machine.network.get_link(machine.name).profile = LinkProfile(5e5, 5e5)
+        run_for_seconds(harness, 4 * OBSERVATION_SECONDS)
+        assert len(moves) <= 1
