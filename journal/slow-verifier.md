@@ -50,6 +50,8 @@ python -m benchmarks.goodput.virtual.slow_verifier --seed 21 --steps 20 --set mo
 | Disk | 30 | 4 | 0.8 | 0 |
 | Link; uplink; downlink | 30 | 5 | 0.9; 1.0; 0.9 | 0; 0; 2 |
 | A pausing backup, which delays no step | Never | 0 | 1.0 | 0 |
+| A backup's disk | 34 | 5 | 1.0 | 0 |
+| A backup's link | **Never** | 7 | **1.43** | 0 |
 | All verifiers pause | Never | 17 | 10 | 0 |
 | The stage's workers pause | Never | 3 | 1.1 | 0 |
 | The stage's optimizer has ten times the work | Never | 14 | 3.3 | 0 |
@@ -73,6 +75,8 @@ Seed 12 moved only after 12 step times, at a load of 105. We did not find out wh
 ## What stands in the way
 
 - Of the five lost steps, about two and a half prove that the move pays, and the rest refill the pipeline.
+- A slowdown of the steps below about 1.7 is reported, but causes no move, as with the backup's link above. The allowed step grows by 2% a step, so by calculation the loss never reaches the cost of a move.
+  That growth keeps a change of the workers' links from moving a slow but harmless verifier. Attributing the loss from the stage's `backup` and `optimizer` times would not need it.
 - With **all** verifiers paused for 90% on one starved core, their probes of each other timed out. The rule for failed links then excluded verifiers: five assignments, and one commit in 20 step times.
   `765fa8ae` reported failed links too, on two cores, and committed nothing, but moved no stage. Untried: divide the probes' timeout by the fraction in which both ends run.
 - A link so slow that polls time out is an ordinary failure. Without a standby, its stage returns and leaves again: three moves in 56 s (`polls_time_out`).
