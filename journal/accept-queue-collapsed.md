@@ -13,6 +13,9 @@ and the simulator would not show that, because its dials retransmit every 0.5 s.
 So the race moved from the worker's `Joiner` into `connect_socket`, and ends with that handshake. A busy verifier gets one socket for each join timeout, which doubles up to 30 s, and so at most one in 20 s instead of one in 2 s.
 Trusted nodes dial through the same function, so they too reconnect within 2 s of a partition's end.
 
+With 80 workers, of which 48 were stopped for 20 s, all were live 10 s after the outage, and the accept queue was empty. The full 128 did not fit the memory at hand.
+On several machines, 1,744 of 1,844 workers were back within 5 s of a partition of 60 s, and the others later.
+
 **Cost.** If the network changes between the TCP handshake and the end of the TLS handshake, or a proxy accepts connections during an outage, the worker waits for that dial's timeout of up to 20 s.
 
 **Still open.** `status` reports workers that are locked out only once a stage has half of the median stage's.
