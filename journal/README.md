@@ -46,6 +46,10 @@ Superseded by [CPU kernels of the exact arithmetic](exact-cpu-kernels.md):
 - [A slow voter was counted as live, and never drawn](slow-voter-is-never-drawn.md)
 - [A slow majority was never asked](slow-majority-is-not-asked.md)
 - [A newcomer voted without raising the quorum](uncounted-voter.md)
+- [Balanced audits](balanced-audits.md)
+- [A step waited for a slow sender or auditor](replaced-senders.md)
+- [One rerouted hand-off cost 760 audits](majority-for-a-whole-share.md)
+- [Forged votes with an honest twin (not fixed)](votes-with-an-honest-twin.md)
 
 Release 0.6.0:
 
@@ -101,6 +105,7 @@ Superseded by [One state machine for workers](worker-states.md):
 - [A stage of only attackers committed earlier gradients](earlier-gradients-were-committed.md)
 - [Forgeries with an honest twin (not fixed)](forgeries-with-an-honest-twin.md)
 - [A hostile neighbour escalates an honest stage (open)](neighbour-escalates-an-honest-stage.md)
+- [An honest run of a wide, shallow model never committed step 0](wide-last-stage.md)
 
 Release 0.6.0:
 
@@ -140,6 +145,8 @@ Superseded by [Hash audits](hash-audits.md):
 - [An oversized or wrongly typed reply gave no strike](refused-reply-gave-no-strike.md)
 - [One gross result evicts](one-gross-result-evicts.md)
 - [A kernel error that hit the self-test ended the worker](wrong-kernels-failed-every-self-test.md)
+- [One flipped bit in a gross or half gross result evicted an honest worker](flipped-bit-in-a-gross-result.md)
+- [One flipped bit in an operand evicted an honest worker](flipped-bit-in-an-operand.md)
 
 Release 0.6.0:
 
@@ -194,6 +201,10 @@ Superseded by [One state machine for workers](worker-states.md):
 - [After turnover, fewer than a third of the members were a quorum](turnover-lowers-the-quorum.md)
 - [Past visitors raised a small stage's quorum above its workers](visitors-raise-the-quorum.md)
 - [The first step waited for invitations that nobody could use](start-count-includes-unusable-invitations.md)
+- [Two colluders that moved into a stage were its quorum](moved-colluders-are-a-quorum.md)
+- [Colluders that returned during an attempt made a false majority](returning-members-are-a-majority.md)
+- [Two colluders that remained in a donor were its quorum](shrunken-donor-was-a-quorum.md)
+- [Workers that enrolled during a pause raised the quorum](paused-newcomers-raised-the-quorum.md)
 
 Release 0.6.0:
 
@@ -226,6 +237,10 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [One failed allocation stopped all traffic of a worker with a rate cap](failed-delivery-stopped-the-rate-cap.md)
 - [A late `Reduce` ran after its attempt's refusal](reduce-after-refusal.md)
 - [A relay forgot the new owner that it had just found](relay-forgets-the-new-owner.md)
+- [Where a step's time goes at full shape](where-the-time-goes.md)
+- [Links that change](changing-links.md)
+- [The interpreter lock limited a 7B verifier](interpreter-lock.md)
+- [Refusals restarted a newcomer's download](refusals-restarted-a-download.md)
 
 Release 0.6.0:
 
@@ -333,6 +348,9 @@ Superseded by [Muon with one rational function](rational-muon.md):
 - [`data.mask_documents` was ignored for sources of release 0.5.0](positional-sources-were-not-masked.md)
 - [Replies trained without their prompts](replies-without-prompts.md)
 - [A `chmod` of an index ended the coordinator](touched-index-ends-the-run.md)
+- [Long conversations were cut without a message](long-conversations-were-cut.md)
+- [A shared system prompt hid copied replies](system-prompt-hid-copied-replies.md)
+- [Omitting the template biased the held-out loss](template-rule-biased-the-held-out-loss.md)
 
 Release 0.6.0:
 
@@ -388,6 +406,10 @@ Up to release 0.5.0:
 - [With four verifiers, a replaced one and one old disk forked the ledger](replaced-verifier-of-four-forked-the-ledger.md)
 - [A second copy of `nodes/` kept the first one's write-ahead log](second-copy-kept-a-stale-wal.md)
 - [Slow syncs of a mirror deposed the leader for ever](slow-sync-deposed-the-leader.md)
+- [Moving the stages of a slow verifier](slow-verifier.md)
+- [A slow verifier gave its workers failures](slow-verifier-blamed-its-workers.md)
+- [A returning verifier stalled the run a second time](returning-verifier-stalled-the-run.md)
+- [A failover overlaps the refused attempts, and serves before the whole state is loaded](overlapped-failover.md)
 
 Release 0.6.0:
 
@@ -475,6 +497,9 @@ Up to release 0.5.0:
 - [A trial's backup lowered the deployment's quorum](trial-lowered-the-deployments-quorum.md)
 - [A second restore silently omitted a revocation](restore-silently-omitted-a-revocation.md)
 - [A copy of a restored node kept the write-ahead log of the discarded history](restored-copy-kept-a-stale-wal.md)
+- [A carried eviction was listed twice, and its ID was refused](carried-eviction-was-listed-twice.md)
+- [A revoked second invitation was no conflict](revoked-second-invitation-was-no-conflict.md)
+- [A revoked worker returned after two restores](revoked-worker-returned-after-two-restores.md)
 
 Release 0.6.0:
 
@@ -544,6 +569,8 @@ Superseded by [Hash audits](hash-audits.md):
 - [Two phases could take over one run's workers](two-phases-forked-the-run.md)
 - [`local` stopped a finished run before its election](local-finished-before-the-election.md)
 - [`init` on an older copy dropped an accepted verifier](init-dropped-an-accepted-verifier.md)
+- [Five small faults of the commands](five-small-faults-of-the-commands.md)
+- [A signal left a staging directory](signal-left-a-staging-directory.md)
 
 Release 0.6.0:
 
@@ -587,6 +614,7 @@ Up to release 0.5.0:
 
 - [A stall named the healthy backup](stall-named-the-healthy-backup.md)
 - [The status reported latency when a slow verifier's active workers changed](bottleneck-with-changing-workers.md)
+- [The bottleneck named the wrong machine](bottleneck-blamed-the-wrong-machine.md)
 
 Release 0.6.0:
 
