@@ -76,8 +76,15 @@ Two stages of 30 workers with 6 attackers ran at a sixteenth of the speed, on th
 | `765fa8ae` | 3 | About 35 | 16.8 | 16.3 | 0 | 1,171 |
 | New, beside a test suite on the same cores | 3 | Up to 100 | 18.0 | 18.5 | 14 | 1,456 |
 | New | 3 | About 55 | 13.6 | 13.3 | 1 | 1,565 |
+| `765fa8ae`, at the same time as the next | 5 | 40 to 90 | 15.3 | 15.0 | 0 | 1,203 |
+| New | 5 | 40 to 90 | 19.6 | 17.8 | 2 | 1,369 |
 
-Each evicted all attackers within seven attempts, and no honest worker. I did not find out how much of the added CPU time is the load, and how much the new code.
+**Two of the three new runs were slower than the old code, so the gain is not established on real processes.** "New" also has the other changes of that day.
+On seed 5, the audits ended earlier, but the first stage's uploads ended at 70 s, and not at 29 s. Its claims took 13 s, which suggests a long queue on some uplink.
+Virtual time does not reproduce that: the same shape and seed take 13.2 s, against 16.4 s. So it may need busy processors, or the attackers. The cause is open.
+There, without `EARLY_AUDIT_FRACTION` a step takes 12.7 s, so waiting audits do not pay on every seed.
+
+Each real run evicted all attackers within eight attempts, and no honest worker. I did not find out how much of the added CPU time is the load, and how much the new code.
 
 ## Wrong guesses
 
