@@ -107,6 +107,8 @@ async def run_verifier(host: SystemHost, options: argparse.Namespace) -> None:
     connection.max_frame_bytes, connection.handler = UPLOAD_SIZE, lambda notification: None
     typical.pass_seconds = count_pass_flops(LAYOUT) / DEVICE_FLOPS
     link = WorkerLink(0, connection, messages.Ready([], None, 0), typical)
+    empty_sample = send_request(link, messages.MeasureLink(0), RequestKind.TRANSFER)
+    link.timing.round_trip_seconds = await measure_seconds(empty_sample)
     start_time = asyncio.get_running_loop().time()
     await send_request(link, messages.DeltaPart(0, bytes(DELTA_SIZE)), RequestKind.TRANSFER)
     link.timing.record_download(DELTA_SIZE, start_time)
