@@ -19,7 +19,7 @@ The uplink alone needs 8.2 s, and the downlink 5.6 s. The runs shared six cores 
 loses was the expected problem, and is the smaller one.
 
 Every connection on Linux now selects BBR. That needs the kernel's module to be loaded. On other systems, a worker with a lossy path has a slow uplink,
-so that it mostly audits. If most workers are such, the step is several times as long. Several connections for each worker, or QUIC, would fix that, and were not built.
+so that it mostly audits. If most workers are such, the step is several times as long. Several connections for each worker, or QUIC, would fix that. The former now [exist](striping.md).
 
 Even without loss, the downlink reached only half of its rate, and the step was 40% above the uplink's time. The cause was not found.
 The forwarding process and the receive window are candidates.

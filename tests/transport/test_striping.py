@@ -54,7 +54,7 @@ async def fetch_samples(connection, sizes):
 
 
 class ModelSocket:
-    """One end of a connection. Only the worker's end has rate limits."""
+    """One end of a connection."""
 
     def __init__(self, path, is_worker):
         self.connection = Connection(self, "verifier-0" if is_worker else None, get_time)
@@ -70,6 +70,8 @@ class ModelSocket:
                 path.idle_time = max(path.idle_time, now) + len(record) / path.uplink_rate
                 self._idle_time = max(self._idle_time, now) + len(record) / path.connection_rate
                 self._idle_time = max(self._idle_time, path.idle_time)
+            else:
+                self._idle_time = max(self._idle_time, now) + len(record) / path.download_rate
             self._send_record(record, max(self._idle_time, now))
 
     def get_write_buffer_size(self):
@@ -96,7 +98,7 @@ class ModelPath:
 
     def __init__(self, connection_rate, has_loss=True, uplink_rate=UPLINK_RATE, max_count=100):
         self.connection_rate, self.uplink_rate = connection_rate, uplink_rate
-        self.has_loss, self.accepts_stripes = has_loss, True
+        self.has_loss, self.accepts_stripes, self.download_rate = has_loss, True, math.inf
         self.idle_time, self.dial_count, self.round_trip_seconds = 0.0, 0, ROUND_TRIP_SECONDS
         self._sockets, self._acceptor = [], StripeAcceptor(max_count)
         self.worker, self.verifier = self._connect_sockets()
@@ -150,6 +152,16 @@ async def test_packet_loss_without_bbr_adds_at_most_a_third_to_a_transfer():
         await path.measure_seconds(8)
         rates.append(path.verifier.receive_bytes_per_second)
     assert statistics.fmean(rates) == pytest.approx(UPLINK_RATE, rel=0.2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a worker sends on stripes")
+@in_virtual_time
+async def test_verifier_without_bbr_sends_faster_than_one_lossy_connection():
+    path = await create_striped_path()
+    path.download_rate, start_time = LOSSY_CONNECTION_RATE, get_time()
+    for _ in range(20):
+        await path.verifier.call(MeasureLink(0, CONTENT), LinkSample)
+    assert get_time() - start_time < 20 * len(CONTENT) / LOSSY_CONNECTION_RATE / 2
 
 
 @in_virtual_time
