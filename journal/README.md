@@ -50,6 +50,7 @@ Superseded by [CPU kernels of the exact arithmetic](exact-cpu-kernels.md):
 - [A step waited for a slow sender or auditor](replaced-senders.md)
 - [One rerouted hand-off cost 760 audits](majority-for-a-whole-share.md)
 - [Forged votes with an honest twin (not fixed)](votes-with-an-honest-twin.md)
+- [Moving an upload's parts refused an attempt with a KeyError](moved-part-was-already-taken.md)
 
 Release 0.6.0:
 
@@ -241,6 +242,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [Links that change](changing-links.md)
 - [The interpreter lock limited a 7B verifier](interpreter-lock.md)
 - [Refusals restarted a newcomer's download](refusals-restarted-a-download.md)
+- [A worker without BBR on a lossy link](striping.md)
 
 Release 0.6.0:
 

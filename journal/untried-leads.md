@@ -98,3 +98,15 @@ From reading the code, unless a run is named.
 - A phase that is derived from a trial copy may count as the original's successor in `restore`.
 - A revocation that a restore has carried over takes the later history's ID, so a further restore may omit it.
 - The limits for gross results are not stored, so a verifier's restart opens a window. Scaling just under half of the tokens passes their median.
+
+## After the work on speed
+
+A model tester read these in the new scheduling, and reproduced none:
+
+- A late early backward pass is not audited if the peer's forward result has not arrived (`has_output` in `tasks.py`), so late zeros could escape a strike.
+- `pop_superseded` checks only a batch's first item, and an early `Backward` can go out after its `Forward` was superseded. Either would give an honest worker a failure.
+- `load_replica` builds the deltas' history without checking the logs' hashes.
+- Not tested: stripes with relays, a verifier that is killed while it has only the replica, and hostile input to stripes or the TLS kernel.
+
+The same tester judged these changed tests less strict: the deleted run under packet loss, `RebalancingSimulation`, `wrong_bytes_of_an_auditor`, `fails_a_task_after_each_probe`, two of `test_usage.py`,
+`audits_follow_the_device`, `after_handing_it_back`, `_wait_for_full_strength`, `throttled_backup_verifier` and `delays_each_part`. Each lacks its earlier case beside the new one.

@@ -44,7 +44,7 @@ The median quiet worker sent for 73% of the time, received for 44% and computed 
 
 ## Before the work on speed: `765fa8ae`, with ten auditors
 
-One run of seed 0 for each column. Both evicted all 48 attackers and no other worker.
+One run of seed 0 for each column. Both evicted 48 workers, the number of their attackers.
 
 | | Quiet, 44 steps | Changing links, 42 steps |
 |---|--:|--:|
@@ -96,6 +96,63 @@ One run of seed 0 for each column. Both evicted all 48 attackers and no other wo
 | It resumes, and its stage moves back | 69 | 3.5 more |
 | A verifier runs 50 ms of every 500 ms, for 300 s | 29, 209, and over 60 | The stage never moved |
 
+## After the work on speed: `8cf74a3c`
+
+Three new seeds, each on its own 16 machines with 6 cores: first `765fa8ae`, and then the new code on the same machines. The steps are those from 10 on. Every run evicted 48 workers, the number of its attackers.
+Ninety-six machines ran at once, and single ones lost up to 54% of their processor time, at changing times. Several new runs have fewer than the 40 steps that I had planned, because the faults were scheduled by the clock.
+
+| Seed | Quiet: old | New (steps) | Changing links: old | New (steps) | What happened in the new runs |
+|---|--:|--:|--:|--:|---|
+| 11 | 16.3 | **14.5** (35) | 26.3 | **20.5** (35) | With changing links, one machine lost 47% of its processor time, and a [KeyError](moved-part-was-already-taken.md) refused an attempt |
+| 12 | 16.0 | **17.8** (26) | 28.6 | **15.7** (41) | While quiet, a stage left a verifier whose processor had 5% of the others' speed, in a gap of 92 s. The median attempt was 55 s, against 61 |
+| 13 | 15.5 | **22.2** (24) | 25.1 | **21.8** (41) | Each run had one such move, at 14% and 7%, and a gap of over 80 s. The quiet run was uneven before and after it, and I do not know why |
+
+**Changing links gained in all three runs, and a quiet step did not gain reliably.** The old code never moved a stage and had no gap of over 40 s while quiet, on the same machines a few minutes earlier.
+The machines' total lost time does not explain seed 13, where it was at most 13% before and 11% after. So I cannot rule out that the new code is more sensitive to slow processors, or moves stages needlessly.
+A verifier used 0.60 cores in place of 0.49, and one machine's busy cores showed the same kind of slowdown in [smaller runs](balanced-audits.md).
+
+The table below is of the two runs without a move or a refusal, so it shows the best case.
+
+| | Quiet, seed 11 | Changing links, seed 12 |
+|---|--:|--:|
+| **Step** | **14.5** | **15.7** |
+| Limit by devices; downlinks; uplinks | **12.5**; 10.7; 9.7 | 13.4; 11.2; 11.0 |
+| Attempt: median; longest | 60; 94 | 62; 84 |
+| Late workers a step | 0.03 | 1.4 |
+| End of the forward passes: half; 90%; last | 10.4; 15.5; 19.5 | 11.0; 17.2; 32.6 |
+| Backward passes | 22.9; 26.9; 28.7 | 23.9; 28.5; 39.0 |
+| Parts of uploads | 36.8; 41.3; 50.2 | 39.8; 44.6; 59.5 |
+| Audits | 39.9; 43.5; 55.6 | 41.5; 45.9; 63.0 |
+| Reduce | 46.7; 48.4; 56.3 | 47.8; 50.6; 58.9 |
+| Prepare | 58.1; 58.7; 59.2 | 60.3; 61.1; 61.5 |
+| A forward request; an audit request: median and p99 | 0.60, 2.3; 0.62, 2.7 | 0.68, 2.9; 0.60, 2.7 |
+| The median worker sends; receives; computes; is idle; waits for a core | 57; 74; 75; 7; 9% | 59; 69; 69; 8; 5% |
+| The median verifier sends; receives; is on disk; on a core | 63; 19; 5; 60% | 61; 19; 3; 61% |
+| The last stage to end waits for its own passes; others' passes; parts; audits alone; the optimizer | 16.0; 7.2; 26.2; 5.8; 1.8 | 20.2; 7.6; 27.0; 5.5; 1.5 |
+
+The last requests can end after Reduce, because a peer has repeated them. Stage 11 ended last in about two thirds of the steps of both runs, through its parts of uploads, with senders of below the median uplink.
+
+The three new quiet runs then had the same faults. Each cell is the time between the commits around the fault, and the next two.
+
+| Fault | Seed 11 | Seed 12 | Seed 13 |
+|---|---|---|---|
+| A verifier freezes for 175 s | 58, 18, 15: 3.0 lost step times | 87, 39, 11 | 53, 16, 17 |
+| The leader freezes | 41, 16, 15: 1.8 lost | 58, 11, 10, and then 107 | 46, 11, 55 |
+| A verifier runs 50 ms of every 500 ms | 57, 19, 13: 2.9 lost, and then 15.3 s a step | 85, 47, 35, and about 20 after ten steps | 30, 167, 22, and then about 21 |
+
+In seed 11, one gap of 40 s followed the frozen verifier's return, and I did not trace it.
+The throttled verifier lost its stage through the ordinary timeout of 2 s, so these runs did not exercise the rule for slow verifiers on purpose.
+
+## What stands in the way
+
+- **Eleven computations of each microbatch.** The last stage's 27 devices need 12.5 to 13.5 s a step. Giving it a third more workers would take it beyond the 32 members of the guarantee.
+  Ten computations would suffice for a third of 27, and save 9%. I kept eleven, because ten colluders could then commit.
+- **Four attempts in flight.** An attempt takes about 60 s, of which the flow through 16 stages is 29, and the slowest stage's uploads and audits most of the rest. The workers are idle for only 7% of the time.
+- **A failover discards the open attempts,** and the first new one takes about 2.5 step times.
+- **A real verifier's event loop** computes for 5 s a step, and its optimizer for 7 s with AVX2. See [the interpreter lock](interpreter-lock.md).
+
+No GPU was available, so `python -m benchmarks.kernels.gpu` has still not run on the current codecs.
+
 ## At 2,048 workers
 
 **The question for many machines.** With 128 workers a stage and ten auditors, what does a step take, and does the run recover from a failover and from all workers reconnecting at once? One machine holds only two such stages.
@@ -109,7 +166,7 @@ on 18 machines with 6 cores for the trusted nodes and 20 with 8 for the workers.
 | | |
 |---|---|
 | Downloads before the first attempt | 230 s, on the verifiers' uplinks. The initial state's second copy shares them, and `status` named that copy as the cause |
-| Evictions | All 204 attackers, no honest worker, and four refused attempts |
+| Evictions | 204, the number of attackers, and four refused attempts |
 | Steps 1 to 4 | 45 to 58 s each, while the window refilled |
 | Steps 7 to 15 | **19.0 s**, against 13.8 s for 0.6.0 with four auditors. The limit is 12.2 s by devices, 10.7 by downlinks and 9.1 by uplinks |
 | End of the forward passes; backward passes; parts (half; 90%; last) | 10.8; 16.3; 20.9. Then 22.3; 27.4; 32.1. Then 40.5; 44.6; 52.0 |
@@ -120,7 +177,7 @@ on 18 machines with 6 cores for the trusted nodes and 20 with 8 for the workers.
 
 **What broke at this size.**
 
-- The audits' tail is 24 s. A stage of over 32 keeps its secret draw, so no audit moves to a faster peer. In attempts 6 to 13, single stages also made up to 3.3 times the expected 10,240 audit requests.
+- The audits' tail is 24 s. A stage of over 32 keeps its secret draw, so no audit moves to a faster peer. In attempts 6 to 13, single stages also made up to 3.3 times the expected 10,240 audit requests, which is [fixed](majority-for-a-whole-share.md) but not measured again.
 - A verifier whose machine had lost much of its processor time lost its stage, which cost four step times. The same happened three times in a run of 480 workers. That led to [a rule that weighs the cost](slow-verifier.md).
 - The outage of the workers made every relay look lost, so all were in backoff afterwards, and I ended the run before they returned. This is open: `no_relay_a_backoff` shows it in the simulator.
   The fix to try is to give no backoff if the same workers are silent toward the verifier too.

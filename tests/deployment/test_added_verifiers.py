@@ -38,7 +38,8 @@ def test_added_verifier_replaces_a_lost_one_without_any_restart(tmp_path):
         assert machines.wait_for_more_steps(3)["stages"][0]["backup"] == "verifier-2"
         machines.replace_disk("verifier-1", operator / "bundles" / "verifier-1")
         machines.start_nodes("verifier-1")
-        machines.wait_for_status(lambda status: status["stages"][0]["backup"] == "verifier-1")
+        machines.wait_for_status(lambda status: "verifier-1" not in str(status["warnings"]))
+        assert machines.wait_for_more_steps(3)["stages"][0]["backup"] == "verifier-2"
         machines.kill_nodes("verifier-0")
         status = machines.wait_for_more_steps(3)
         assert all(worker["state"] != "evicted" for worker in status["workers"])

@@ -12,12 +12,14 @@ from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import Audit, FetchUpload, Operands, WeightGradient
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.link import LinkProfile
+from stagewise.verifier import upload_transfer
 from stagewise.verifier.attempt import share_check
 from stagewise.verifier.audits.audit import _Audit
 from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.scheduling.link import Queue
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
+from stagewise.verifier.upload_transfer import UploadTransfer
 from stagewise.worker.uploads import AuditedUploads
 from tests.testing.test_collusion import assert_no_damage, get_worker_ids
 from tests.verifier.test_deadlines import lower_estimates
@@ -156,6 +158,27 @@ def test_requested_parts_move_from_an_uplink_that_has_become_slow(late_ids, is_a
         [seconds] = measure_commit_intervals(harness, lambda count: count == 1)
         assert worker.link.profile.uplink_bits_per_second == 5e4
     assert seconds < 3 * statistics.mean(usual) and not late_ids
+
+
+def test_moved_part_can_take_the_next_one_from_the_queue(monkeypatch):
+    """A request advances its link's queues, and an idle auditor then takes a queued part."""
+    transfer = UploadTransfer.__new__(UploadTransfer)
+    slow, fast = (mock.MagicMock(is_overdue=False, timing=mock.Mock(uplink=1)) for _ in range(2))
+    slow.predict_wait_seconds.return_value, fast.predict_wait_seconds.return_value = 100, 0
+    slow.count_queued_bytes.return_value = 0
+    replies, moved_parts = [mock.Mock() for _ in range(3)], []
+
+    def request_part(link, part):
+        moved_parts.append(part)
+        transfer._requests.pop(replies[1], None)
+
+    transfer._requests = {reply: (slow, range(i, i + 1)) for i, reply in enumerate(replies)}
+    transfer._tasks, transfer._list_senders = mock.Mock(), lambda: [slow, fast]
+    transfer._predict_arrival = lambda link, size: link.predict_wait_seconds()
+    transfer._request_part = request_part
+    monkeypatch.setattr(upload_transfer, "is_restart_faster", lambda _, new, old: new < old)
+    transfer._move_late_parts()
+    assert moved_parts == [range(2, 3), range(1)]
 
 
 def test_only_the_repeated_microbatch_of_a_share_is_audited_by_a_majority(monkeypatch):

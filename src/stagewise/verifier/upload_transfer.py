@@ -160,7 +160,8 @@ class UploadTransfer:
             if not is_restart_faster(pool, 0.0, wait_seconds := sender.predict_wait_seconds()):
                 continue
             replies = [key for key, (link, _) in self._requests.items() if link is sender]
-            for reply in reversed(replies):
+            # Each request advances the target's queues, which can take another of these parts.
+            for reply in filter(self._requests.__contains__, reversed(replies)):
                 part = self._requests[reply][1]
                 seconds = wait_seconds + sender.count_queued_bytes([reply]) / sender.timing.uplink
                 arrivals = {link: self._predict_arrival(link, len(part)) for link in senders}
