@@ -5,6 +5,7 @@ import errno
 
 import pytest
 
+from stagewise.protocol.records import Commit, SnapshotAdoption
 from stagewise.protocol.settings import REVISION_KEY, get_shared_settings
 from stagewise.protocol.status import ChangeSettings, SetPaused
 from stagewise.storage.blob_id import get_blob_path
@@ -128,7 +129,12 @@ def test_replaced_snapshots_and_surplus_checkpoints_are_deleted_without_a_commit
         await asyncio.sleep(5)
         assert get_status(simulation).retained_steps
         await change_settings(simulation, {"storage.checkpoint_count": 0})
-        snapshots = [step.commit.stages[1].snapshot for step in simulation.timeline.steps]
+        snapshots = [
+            record.stages[1].snapshot if isinstance(record, Commit) else record.snapshot
+            for record in simulation.timeline.records
+            if isinstance(record, Commit)
+            or (isinstance(record, SnapshotAdoption) and record.stage_index == 1)
+        ]
         stored = {key for key in snapshots if get_blob_path(key) in owner.disk.files}
         assert stored == {snapshots[0], snapshots[-1]}
 
