@@ -655,6 +655,7 @@ Up to release 0.5.0:
 
 ## Testing and measurement
 
+- [A planted bug reached the weights only for some routings](planted-bug-depended-on-the-routing.md)
 - [Random sequences of the operator's commands](command-sequences.md)
 - [An expected failure accepted any violation](hidden-violations.md)
 - [Checks that had become less strict than in 0.5.0](restored-checks.md)

@@ -115,7 +115,7 @@ def multiply_epsilon(run_directory, spec):
 
 
 def flush_small_gradients(run_directory, spec):
-    """All workers agree on it, and it hardly changes the gradient's norm."""
+    """Audits cannot detect it, and it hardly changes the gradient's norm."""
     compute = StageExecutor.compute_weight_gradient
 
     def compute_and_change(executor, *arguments):
@@ -128,9 +128,14 @@ def flush_small_gradients(run_directory, spec):
     instrument_node(run_directory, spec)
 
 
-@pytest.mark.parametrize("plant_bug", [multiply_epsilon, flush_small_gradients])
-def test_planted_bug_is_caught(tmp_path, plant_bug):
-    cluster = RecordedCluster(tmp_path, steps=8, stage_count=2)
+@pytest.mark.parametrize(
+    ("plant_bug", "worker_count"), [(multiply_epsilon, 2), (flush_small_gradients, 1)]
+)
+def test_planted_bug_is_caught(tmp_path, plant_bug, worker_count):
+    """With several shares, the routing decides whether a flushed value changes the sum's sign."""
+    overrides = [f"verification.min_live_workers={worker_count}"]
+    sizes = {"stage_count": 2, "workers_per_stage": worker_count}
+    cluster = RecordedCluster(tmp_path, overrides=overrides, steps=8, **sizes)
     cluster.node_hook = f"{__name__}:{plant_bug.__name__}"
     with cluster:
         cluster.wait_until_finished()
