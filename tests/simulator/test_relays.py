@@ -34,7 +34,6 @@ def test_relay_waits_while_its_owner_has_no_address(monkeypatch):
     assert RelayLossSimulation(2).run().counts["Commit"] >= 8 and not owners
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relays are in backoff")
 def test_outage_of_all_workers_gives_no_relay_a_backoff(monkeypatch):
     stage_relays, begin_attempt = set(), StageRelays.begin_attempt
 

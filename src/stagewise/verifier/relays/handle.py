@@ -23,6 +23,7 @@ class RelayHandle:
         self.connection = connection
         self.tokens: dict[WorkerLink, bytes] = {}
         """Of the open channels."""
+        self.is_disconnected_by_verifier = False
         self._host = host
         self._address = address
         self._events: dict[bytes, asyncio.Queue[Message]] = {}

@@ -22,6 +22,7 @@ from stagewise.protocol.relay import (
     RelayDelay,
 )
 from stagewise.protocol.worker import CloseChannel, JoinChannel, WeightsDelta
+from stagewise.relay.session import MIN_CUT_OFF_SECONDS
 from stagewise.relay.store import RelayError
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.transport.connection import Connection, refuse_message
@@ -63,6 +64,9 @@ class StageRelays:
         self._share_sizes = Counter[int]()
         self._backoffs: dict[str, range] = {}
         """By name, the attempt numbers of the relay's last backoff."""
+        self._worker_byte_counts: dict[int, int] = {}
+        self._worker_receive_time = -math.inf
+        """Of the workers' direct connections, as of the last `_measure_worker_silence`."""
         self._tasks: dict[asyncio.Task[None], None] = {}
         self._excuse_start_time = self._excuse_end_time = -math.inf
         self._delayed_blames = deque[Callable[[], object]]()
@@ -126,6 +130,7 @@ class StageRelays:
 
     def disconnect_relays(self, reason: str) -> None:
         for relay in self._relays.values():
+            relay.is_disconnected_by_verifier = True
             relay.connection.close(reason)
 
     def close(self) -> None:
@@ -155,6 +160,7 @@ class StageRelays:
         if isinstance(message, JoinChannel | HoldRequest | CloseChannel):
             relay.add_event(message)
         elif isinstance(message, RelayDelay):
+            self._measure_worker_silence()
             self._record_delay(relay)
         else:
             refuse_message(message)
@@ -169,11 +175,24 @@ class StageRelays:
             payloads.record_loss(cause)
         if users:
             self.excuse_workers()
+        # A relay also leaves if no worker answers, which is not its fault if none answers here.
+        are_workers_silent = self._measure_worker_silence() >= MIN_CUT_OFF_SECONDS / 2
+        if users and not (are_workers_silent or relay.is_disconnected_by_verifier):
             number, last = self._pool.detector.attempt_number, self._backoffs.get(relay.name)
             count = MIN_BACKOFF_ATTEMPTS
             if last is not None and number < last.stop + MAX_BACKOFF_ATTEMPTS:
                 count = min(2 * len(last), MAX_BACKOFF_ATTEMPTS)
             self._backoffs[relay.name] = range(number, number + count)
+
+    def _measure_worker_silence(self) -> float:
+        """Return the seconds since the last call that found new bytes from any worker."""
+        counts = {
+            key: link.connection.received_byte_count for key, link in self._pool.links.items()
+        }
+        if not counts.items() <= self._worker_byte_counts.items():
+            self._worker_receive_time = self._loop.time()
+        self._worker_byte_counts = counts
+        return self._loop.time() - self._worker_receive_time
 
     def _record_delay(self, relay: RelayHandle) -> None:
         attempts = self._attempts.values()
