@@ -16,7 +16,7 @@ from tests.training.test_state import CONFIGS, LAYOUT, run_steps, serialize_stat
 RAMP = RunConfig(training=TrainingConfig(overlap_ramp_steps=3))
 
 
-def rebuild_replica(snapshot, logs, replica_hash):
+def rebuild_replica(snapshot, logs, replica_hash, builder=None):
     """Return the replica and the number of bytes that were read."""
     sizes = []
 
@@ -31,8 +31,8 @@ def rebuild_replica(snapshot, logs, replica_hash):
         await builder.read_snapshot(create_reader(snapshot))
         return [await read_log_without_gradient(create_reader(log)) for log in logs]
 
-    builder = ReplicaBuilder(LAYOUT)
-    return builder.apply_logs(asyncio.run(read_blobs()), replica_hash), sum(sizes)
+    builder = builder or ReplicaBuilder(LAYOUT)
+    return builder.apply_logs(asyncio.run(read_blobs()), replica_hash, 3), sum(sizes)
 
 
 @pytest.mark.parametrize("config", [*CONFIGS[:4], RAMP])
@@ -49,8 +49,19 @@ def test_replica_is_exact_if_steps_commit_during_the_snapshot(
     for part in encode_snapshot(lambda: states[versions[4 * len(parts) // range_count]]):
         parts.append(bytes(part))
     logs = [update.log for update in updates[versions[0] :]]
-    replica, _ = rebuild_replica(b"".join(parts), logs, states[-1].replica_hash)
+    builder = ReplicaBuilder(LAYOUT)
+    replica, _ = rebuild_replica(b"".join(parts), logs, states[-1].replica_hash, builder)
     assert torch.equal(replica, states[-1].replica)
+    assert len(builder.verified_logs) == min(3, len(logs), len(states) - versions[-1])
+
+
+def test_damaged_hash_in_an_earlier_log_is_refused():
+    initial_state, updates = run_steps(CONFIGS[0], 3)
+    logs = [bytes(update.log) for update in updates]
+    replica_hash = updates[1].state.replica_hash.encode()
+    logs[1] = logs[1].replace(replica_hash, replica_hash[::-1])
+    with pytest.raises(StateError, match="version 2 has another replica hash"):
+        rebuild_replica(serialize_state(initial_state), logs, updates[-1].state.replica_hash)
 
 
 def test_replica_needs_under_a_quarter_of_the_stored_bytes():

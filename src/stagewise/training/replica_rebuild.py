@@ -48,6 +48,8 @@ class ReplicaBuilder:
         self._layout = layout
         self._replica = fill_with_zeros(allocate_floats(layout.parameter_count))
         self._range_starts: dict[int, int] = {}
+        self.verified_logs: list[Buffer] = []
+        """The last logs, whose `replica_hash` is checked. So is the delta of all but the first."""
 
     async def read_snapshot(self, read_range: RangeReader) -> None:
         """The replica is the last part of a range, so one read also gets the next header."""
@@ -74,9 +76,15 @@ class ReplicaBuilder:
                 values[start : start + len(part)] = part
                 start, offset, header = start + size, offset + stride, data[sizes[-1] :]
 
-    def apply_logs(self, logs: Sequence[Buffer], replica_hash: str) -> Tensor:
+    def apply_logs(
+        self, logs: Sequence[Buffer], replica_hash: str, max_verified_count: int = 1
+    ) -> Tensor:
         """Return the replica after `logs`, which are the results of `read_log_without_gradient`."""
-        for version, log in enumerate(logs, min(self._range_starts) + 1):
+        first_version, actual_hash = min(self._range_starts) + 1, None
+        min_verified_version = max(
+            first_version + len(logs) - max_verified_count, *self._range_starts
+        )
+        for version, log in enumerate(logs, first_version):
             update = decode_update_log(log, version)
             if not update.replica_delta:
                 raise StateError(f"the log of version {version} has no delta")
@@ -88,7 +96,11 @@ class ReplicaBuilder:
             except ValueError as error:
                 raise StateError(f"the delta of version {version} is invalid: {error}") from error
             self._replica[stop : stop + MAX_BLOCK_SIZE] = remainder
-        if (actual_hash := hash_weights(self._replica)) != replica_hash:
+            if version >= min_verified_version:
+                if (actual_hash := hash_weights(self._replica)) != update.replica_hash:
+                    raise StateError(f"the log of version {version} has another replica hash")
+                self.verified_logs.append(log)
+        if (actual_hash := actual_hash or hash_weights(self._replica)) != replica_hash:
             raise StateError(f"the replica has the hash {actual_hash}, expected {replica_hash}")
         return self._replica
 

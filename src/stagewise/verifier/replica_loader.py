@@ -56,9 +56,11 @@ async def load_replica(
     finally:
         cancel_tasks([snapshot_read, *log_reads])
     logs = [task.result() for task in log_reads]
-    replica = await host.run_blocking(builder.apply_logs, logs, stored.replica_hash)
     history, retained_count = None, config.training.max_steps_in_flight + 1
-    for log in logs[-retained_count - 1 :]:
+    replica = await host.run_blocking(
+        builder.apply_logs, logs, stored.replica_hash, retained_count + 1
+    )
+    for log in builder.verified_logs:
         history = await host.run_blocking(extend_history, history, log, retained_count)
     return ReplicaState(stored.version, replica, stored.weights_hash, stored.replica_hash), history
 
