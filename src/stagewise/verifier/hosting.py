@@ -152,9 +152,15 @@ class HostedStage:
         self.stage.workers.run_activity = activity
         report = self.stage.create_report(self._ledger)
         if self._ledger.stages[self._layout.stage_index] is None:
+            links, cause = self.stage.workers.pool.links.values(), INITIAL_SNAPSHOT_CAUSE
+            if (count := sum(bool(link.replica_hashes) for link in links)) < len(links):
+                # The downloads share the uplink with the second copy, and are most of the bytes.
+                cause = (
+                    f"{count} of {len(links)} workers have downloaded the weights, while {cause}"
+                )
             return msgspec.structs.replace(
                 report,
-                stall_cause=INITIAL_SNAPSHOT_CAUSE,
+                stall_cause=cause,
                 initial=self._storage.get_initial_stage(self._ledger),
                 checkpoint=self._layout.model.checkpoint,
                 tokenizer_fingerprint=self._storage.tokenizer_fingerprint,
