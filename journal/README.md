@@ -409,6 +409,9 @@ Up to release 0.5.0:
 - [A second copy of `nodes/` kept the first one's write-ahead log](second-copy-kept-a-stale-wal.md)
 - [Slow syncs of a mirror deposed the leader for ever](slow-sync-deposed-the-leader.md)
 - [Moving the stages of a slow verifier](slow-verifier.md)
+- [An outage of the workers gave every relay a backoff](outage-of-workers-gave-relays-a-backoff.md)
+- [A new owner could send unverified deltas](unverified-deltas-after-a-failover.md)
+- [The status named the initial copy while the workers downloaded](status-blamed-the-initial-copy.md)
 - [A slow verifier gave its workers failures](slow-verifier-blamed-its-workers.md)
 - [A returning verifier stalled the run a second time](returning-verifier-stalled-the-run.md)
 - [A failover overlaps the refused attempts, and serves before the whole state is loaded](overlapped-failover.md)

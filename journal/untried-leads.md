@@ -105,7 +105,6 @@ A model tester read these in the new scheduling, and reproduced none:
 
 - A late early backward pass is not audited if the peer's forward result has not arrived (`has_output` in `tasks.py`), so late zeros could escape a strike.
 - `pop_superseded` checks only a batch's first item, and an early `Backward` can go out after its `Forward` was superseded. Either would give an honest worker a failure.
-- `load_replica` builds the deltas' history without checking the logs' hashes.
 - Not tested: stripes with relays, a verifier that is killed while it has only the replica, and hostile input to stripes or the TLS kernel.
 
 The same tester judged these changed tests less strict: the deleted run under packet loss, `RebalancingSimulation`, `wrong_bytes_of_an_auditor`, `fails_a_task_after_each_probe`, two of `test_usage.py`,
