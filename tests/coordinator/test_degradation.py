@@ -20,4 +20,4 @@ def test_stage_without_spare_workers_is_reported(live_counts, eligible_count, ex
         StageStatus(index, "verifier-0", None, None, count, count, None)
         for index, count in enumerate(live_counts)
     ]
-    assert list(find_worker_shortages(stages, [eligible_count] * 3, [2] * 3)) == expected
+    assert list(find_worker_shortages(stages, [eligible_count] * 3, [2] * 3, ())) == expected

@@ -70,3 +70,12 @@ def test_dashboard_names_a_stopped_verifier_without_its_address(tmp_path):
             return "cannot connect to verifier-1" in text and text
 
         assert machines.verifier_addresses[1] not in wait_until(fetch_stalled_status)
+
+
+@pytest.mark.parametrize("reason", ["GPU and/or driver, e.g. on 9/1", "I/O errors (5 Mbit/s)."])
+def test_ordinary_words_of_an_eviction_reason_stay_visible(reason):
+    status = create_status()
+    evidence = replace(EVIDENCE, check=OPERATOR_CHECK, detail=reason)
+    status = replace(status, workers=(replace(status.workers[0], evidence=evidence),))
+    (worker,) = create_public_status(status, CLUSTER).workers
+    assert worker.evidence.detail == reason

@@ -19,7 +19,8 @@ def create_steps(intervals, **phase_seconds):
     [
         ("training", 45, 8),
         ("training", 120, 2),
-        ("paused", 60, 4),
+        ("stalled", 60, 4),
+        ("paused", 60, 0),
         ("stalled", 2400, 0.1),
         ("finished", 2400, 8),
     ],

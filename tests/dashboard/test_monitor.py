@@ -254,3 +254,24 @@ def test_stall_of_a_standby_ends_when_another_coordinator_leads(tmp_path, monkey
         "stall",
         *["genesis", "epoch", "stall_end"] * is_elected,
     ]
+
+
+@pytest.mark.parametrize(("poll_count", "expected"), [(1, []), (2, ["stall"])])
+def test_stall_without_a_lease_is_logged_only_if_it_lasts(
+    tmp_path, monkeypatch, poll_count, expected
+):
+    monkeypatch.setattr("stagewise.dashboard.monitor.STALL_POLL_SECONDS", 0)
+    stalls = (Stall(None, "waiting for ledger mirrors"),)
+    statuses = [None, *[create_status(stalls=stalls, is_current=False)] * poll_count]
+
+    def get_status():
+        return statuses.pop() if statuses else None
+
+    async def run_session():
+        config = MonitoringConfig(dashboard=False)
+        async with run_monitor(config, "run-id", "coordinator-0", tmp_path, tmp_path, get_status):
+            while statuses:
+                await asyncio.sleep(0)
+
+    asyncio.run(run_session())
+    assert [event["event"] for event in read_events(tmp_path / "events.jsonl")] == expected

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from playwright.async_api import expect
 
+from stagewise.coordinator.throughput import estimate_goodput
 from stagewise.dashboard.history import LossCurve, LossPoint
 from stagewise.dashboard.server import serve_dashboard
 from stagewise.protocol.records import Validation
@@ -58,7 +59,7 @@ def test_page_shows_a_run_and_keeps_names_as_text():
     asyncio.run(check_page())
 
 
-def test_page_follows_start_stall_standby_and_disconnection():
+def test_page_follows_start_stall_lost_lead_and_disconnection():
     statuses = [create_status(step_count=0, workers_per_stage=0, state="starting")]
 
     async def check_page():
@@ -74,7 +75,8 @@ def test_page_follows_start_stall_standby_and_disconnection():
             await expect(page.locator("#run-state")).to_have_text("degraded")
             await expect(page.locator("#notices")).to_contain_text("verifier-3 has not answered")
             statuses.append(None)
-            await expect(page.locator("#run-state")).to_have_text("standby")
+            await expect(page.locator("#run-state")).to_have_text("unknown")
+            await expect(page.locator("#notices")).to_contain_text("knows of no leader")
             await expect(page.locator("main.stale #stages")).to_be_visible()
             await page.route("**/api/*", lambda route: route.abort("connectionrefused"))
             await expect(page.locator("#run-state")).to_have_text("disconnected")
@@ -104,6 +106,11 @@ def test_page_gets_the_final_status_of_a_coordinator_that_exits_at_once():
             await expect(page.locator("#run-state")).to_have_text("finished")
             await expect(page.locator(".summary-value").first).to_have_text("1,000")
             await expect(page.locator("#notices")).to_be_empty()
+            await expect(page.locator("#summary")).to_contain_text("Workers online0of 480")
+            await page.locator("#evictions .worker-id").first.click()
+            await expect(page.locator("#profile")).to_contain_text("evictedAt step 8.")
+            await page.go_back()
+            await expect(page.locator("#profile")).to_be_hidden()
 
     asyncio.run(check_page())
 
@@ -266,5 +273,54 @@ def test_leaderboard_counts_audits_and_links_to_the_page_of_each_volunteer():
             assert await page.evaluate("document.documentElement.scrollWidth") <= 390
             await page.goto(page.url.replace("?worker=1", "?worker=9999"))
             await expect(page.locator("#profile")).to_contain_text("No worker has this ID.")
+
+    asyncio.run(check_page())
+
+
+def test_mean_loss_of_a_range_is_labelled_and_later_steps_follow_it():
+    """The steps from 8 on are those of a range that a rollback has cut."""
+    curve = LossCurve(steps_per_point=4, points=(LossPoint(3, 4, 5.0), LossPoint(7, 4, 3.0)))
+    statuses = [create_status(state="paused", recent_steps=())]
+
+    async def check_page():
+        server = serve_dashboard(lambda: statuses[-1], "127.0.0.1:0", lambda: curve)
+        async with server as url, open_page(url) as page:
+            readout = page.locator("#loss-chart-readout")
+            await expect(readout).to_contain_text("Mean of 4 steps up to step 7: training loss 3")
+            statuses.append(create_status(recent_steps=create_status(10).recent_steps[6:]))
+            await expect(readout).to_contain_text("Step 9: training loss 3.842")
+
+    asyncio.run(check_page())
+
+
+def test_replaced_leader_does_not_show_its_status_without_workers():
+    status = create_status(leader_unix_time=0.0)
+    stalls = (Stall(None, "waiting for ledger mirrors"),)
+    changes = {"state": "stalled", "stalls": stalls, "is_current": False, "workers": ()}
+    statuses = [status]
+
+    async def check_page():
+        async with show_statuses(statuses) as page:
+            statuses.append(msgspec.structs.replace(status, **changes))
+            await expect(page.locator("#notices")).to_contain_text("waiting for ledger mirrors")
+            statuses.append(None)
+            await expect(page.locator("#run-state")).to_have_text("unknown")
+            assert "of 480 enrolled" in await page.locator("main.stale #summary").text_content()
+
+    asyncio.run(check_page())
+
+
+def test_goodput_chart_ends_at_the_goodput_of_the_status():
+    steps = [
+        msgspec.structs.replace(step, unix_time=step.step**2 / 10)
+        for step in create_status().recent_steps
+    ]
+    goodput = estimate_goodput(steps, "finished", 0)
+    status = create_status(state="finished", recent_steps=tuple(steps), goodput=goodput)
+
+    async def check_page():
+        async with show_statuses([status]) as page:
+            readout = page.locator("#goodput-chart-readout")
+            await expect(readout).to_contain_text(f"Step 49: goodput {goodput:.5g}")
 
     asyncio.run(check_page())

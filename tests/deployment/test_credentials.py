@@ -2,7 +2,9 @@
 
 import asyncio
 import base64
+import contextlib
 import json
+import re
 import shutil
 import sys
 
@@ -10,6 +12,7 @@ import pytest
 
 from stagewise.deployment.access import rotation
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import MirrorStatus, RequestPromise
 from stagewise.transport.invitation import (
@@ -105,6 +108,25 @@ def test_rotation_excludes_all_old_keys_and_enrolled_workers_continue(tmp_path, 
             lambda status: [item["state"] for item in status["workers"]].count("active") == 3
         )
         assert (tmp_path / "a/authority.json").exists()
+
+
+def test_status_names_a_relay_that_has_missed_a_rotation(tmp_path):
+    with contextlib.ExitStack() as stack:
+        (address,) = reserve_addresses([], 1, stack)
+        machines = stack.enter_context(Machines(tmp_path, 1, f'cluster.relays=["{address}"]'))
+        machines.replace_disk("relay-0", machines.operator / "bundles/relay-0")
+        machines.start_nodes("relay-0")
+        machines.start_run()
+        invoke_command("rotate-credentials", machines.operator)
+        for name in machines.names:
+            install_credentials(machines, name)
+
+        def names_relay(status):
+            return any(re.match("relay-0: .*needs the cred", text) for text in status["warnings"])
+
+        machines.wait_for_status(names_relay)
+        install_credentials(machines, "relay-0")
+        assert not names_relay(machines.get_status())
 
 
 @pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0"])

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from stagewise.coordinator import placement
-from stagewise.coordinator.leader import FAILOVER_SUFFIX
+from stagewise.coordinator.leader import FAILOVER_CAUSE
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.simulation import STALL_REPORT_SECONDS, Simulation
 from stagewise.testing.simulator.world import ViolationError
@@ -51,7 +51,7 @@ class NoSpareMemorySimulation(OwnerFailureSimulation):
         owner.kill_process()
         await self.require_stall("of memory for stage")
         cluster.verifiers[0].memory_bytes *= 2
-        await self.require_stall(FAILOVER_SUFFIX)
+        await self.require_stall(FAILOVER_CAUSE)
         await self.require_commits(2)
 
 

@@ -62,7 +62,7 @@ FREE_REFUSAL_COUNT = 20
 MAX_REFUSAL_DELAY_SECONDS = 2.0
 # Of the even spacing of attempts. Below 1, so that the spacing itself never sets the pace.
 MIN_SPACING_FRACTION = 0.8
-FAILOVER_SUFFIX = "; a failover has followed, and its first step has not committed yet"
+FAILOVER_CAUSE = "no step has committed since the restart or replacement of a verifier"
 # An attempt that is overdue by this much is a stall, even if no rule knows the cause.
 UNEXPLAINED_STALL_SECONDS = 10.0
 MAX_FIRST_STEP_SECONDS = 120.0
@@ -104,7 +104,7 @@ class Leader:
         )
         self._refusal_count = 0
         self._failover_attempt_count = 0
-        """The attempts that were opened before this term's last failover."""
+        """The attempts that were opened before the last failover or restart of a verifier."""
         self._retry_time = 0.0
         self._attempt_end_time = asyncio.get_running_loop().time()
         self._window = AttemptWindow(self._record_attempt_end)
@@ -275,8 +275,8 @@ class Leader:
                         await self._health.wait_until(lambda: not self._window.can_commit)
 
     def _record_attempt_end(self, refusal: Stall | None) -> None:
-        if self._ledger.state.attempt_count <= self._failover_attempt_count:
-            refusal = _add_failover_suffix(refusal)
+        if refusal and self._ledger.state.attempt_count <= self._failover_attempt_count:
+            refusal = Stall(refusal.stage_index, FAILOVER_CAUSE)
         self._refusal, self._refusal_count = refusal, self._refusal_count + 1 if refusal else 0
         now = self._attempt_end_time = asyncio.get_running_loop().time()
         if refusal is not None:
@@ -318,10 +318,14 @@ class Leader:
         is_failover = self._find_failover_placements() is not None
         await self._ledger.append(Assignment(placements))
         if is_failover:
-            self._window.end_recovery()
-            self._failover_attempt_count = self._ledger.state.attempt_count + len(self._window)
-            self._refusal = _add_failover_suffix(self._refusal)
+            self._record_failover()
         self._required_ledger_length = self._ledger.state.length
+
+    def _record_failover(self) -> None:
+        """While the fault lasts, the unready stages name it. A refusal's cause would outlast it."""
+        self._window.end_recovery()
+        self._failover_attempt_count = self._ledger.state.attempt_count + len(self._window)
+        self._refusal = self._refusal and Stall(self._refusal.stage_index, FAILOVER_CAUSE)
 
     def _can_proceed(self) -> bool:
         """A record that changes what attempts depend on waits until none is open.
@@ -483,7 +487,7 @@ class Leader:
             self._health.activity = self._describe_activity()
             self._registry.update_census(self._config)
             if self._has_disconnected_holder():  # It may restart, and keep its stages.
-                self._window.end_recovery()
+                self._record_failover()
             with contextlib.suppress(RunEndedError):  # The next phase does both.
                 if not self._window:  # An open attempt records evictions where they refuse no step.
                     await self.strikes.record_due_evictions()
@@ -500,9 +504,3 @@ class Leader:
         stall = self.find_stalls()[0]
         location = "the run" if stall.stage_index is None else f"stage {stall.stage_index}"
         return f"waiting for {location}: {hide_private_text(stall.cause, self._peers.cluster)}"
-
-
-def _add_failover_suffix(refusal: Stall | None) -> Stall | None:
-    if refusal is None:
-        return None
-    return Stall(refusal.stage_index, refusal.cause.removesuffix(FAILOVER_SUFFIX) + FAILOVER_SUFFIX)

@@ -22,8 +22,10 @@ _PRIVATE_PATTERNS = (
     r"(?<=')/[^']*(?=')",
     r"(?<![\w/])/[^\s,;:)]+",
 )
-_PRIVATE_WORD_PATTERN = re.compile(r"[/\\@]|\w\.[^\W\d]")
+_PRIVATE_WORD_PATTERN = re.compile(r"[/\\@]|\w\.[^\W\d]{2}")
 """In the operator's free text: relative and Windows paths, mail addresses and any domain name."""
+_PROSE_SLASH_PATTERN = re.compile(r"\(?(and/or|\d+(/\d+)+|\w+/\w)[).,;:!?]*", re.I)
+"""Words with a slash that are no path: dates, fractions, and those like "I/O" and "Mbit/s"."""
 
 
 def hide_private_text(text: str, cluster: ClusterConfig) -> str:
@@ -35,6 +37,10 @@ def hide_private_text(text: str, cluster: ClusterConfig) -> str:
     return re.sub("|".join((*_PRIVATE_PATTERNS, *host_patterns)), REPLACEMENT, text, flags=re.I)
 
 
+def _is_private_word(word: str) -> bool:
+    return bool(_PRIVATE_WORD_PATTERN.search(word)) and not _PROSE_SLASH_PATTERN.fullmatch(word)
+
+
 def create_public_status(status: RunStatus, cluster: ClusterConfig) -> RunStatus:
     def hide_text(text: str) -> str:
         return hide_private_text(text, cluster)
@@ -43,7 +49,7 @@ def create_public_status(status: RunStatus, cluster: ClusterConfig) -> RunStatus
         if worker.evidence is None or worker.evidence.check != OPERATOR_CHECK:
             return worker
         words = worker.evidence.detail.split()
-        reason = " ".join(REPLACEMENT if _PRIVATE_WORD_PATTERN.search(w) else w for w in words)
+        reason = " ".join(REPLACEMENT if _is_private_word(word) else word for word in words)
         return replace(worker, evidence=replace(worker.evidence, detail=hide_text(reason)))
 
     return replace(

@@ -55,7 +55,17 @@ def create_run_status(
     ]
     eligible_counts = list(map(len, ledger.eligible_worker_ids))
     required_counts = [report.required_worker_count if report else 0 for report in reports]
-    shortages = find_worker_shortages(stages, eligible_counts, required_counts)
+    trusted_ids = set(ledger.trusted_invitations.values())
+    trusted_stage_indices = {
+        worker.stage_index
+        for worker in workers
+        if worker.worker_id in trusted_ids
+        and worker.state != "offline"
+        and worker.strike_count == 0
+    }
+    shortages = find_worker_shortages(
+        stages, eligible_counts, required_counts, trusted_stage_indices
+    )
     expects_shortages = are_workers_rejoining or run_state in ("starting", "reloading", "finished")
     target_step_count = config.training.step_count
     remaining_count = max(0, target_step_count - ledger.committed_step_count)

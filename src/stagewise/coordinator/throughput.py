@@ -26,6 +26,8 @@ def estimate_goodput(
     steps: Sequence[StepSummary], run_state: RunState, unix_time: float
 ) -> float | None:
     """Return the recent goodput. While no step commits, it is that of one that commits now."""
+    if run_state == "paused":
+        return 0.0
     goodput = compute_goodput(steps[-WINDOW_STEP_COUNT - 1 :])
     if goodput is None or run_state == "finished":
         return goodput

@@ -91,10 +91,13 @@ class Monitor:
     async def publish_stalls(self, get_status: GetStatus) -> None:
         """Publishes each change of the stalls, which the ledger does not record. Runs forever."""
         previous_causes: list[tuple[int | None, str]] = []
-        step = 0
+        step, was_current = 0, True
         while True:
             status = get_status()  # Without one, only a record shows that another node leads.
             is_known, self._has_new_record = status is not None or self._has_new_record, False
+            is_current = status is None or status.is_current
+            # A leader that resumes after a pause reports a stall until it learns of its successor.
+            is_known, was_current = is_known and (is_current or not was_current), is_current
             step, stalls = (status.committed_step_count, status.stalls) if status else (step, ())
             if is_known and (causes := _list_causes(stalls)) != previous_causes:
                 previous_causes = causes

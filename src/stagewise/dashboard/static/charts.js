@@ -76,7 +76,8 @@ function drawChart(id, points, options, drawMarks) {
     children.push(createSvgElement("path", { class: "cursor", d }));
   }
   updateChildren(id, [createSvgElement("svg", { role: "img", "aria-label": label }, ...children)]);
-  const readout = `Step ${formatCount(selected.step)}: ${describePoint(selected)}`;
+  const { heading = "Step", step } = selected;
+  const readout = `${heading} ${formatCount(step)}: ${describePoint(selected)}`;
   updateChildren(`${id}-readout`, [readout]);
   const getStep = createScale(MARGIN.left, right, firstStep - 0.5, lastStep + 0.5);
   container.onpointerdown = container.onpointermove = ({ clientX }) => {

@@ -22,7 +22,6 @@ import {
 } from "./workers.js";
 
 const LEADERBOARD_SIZE = 10;
-const profileId = new URLSearchParams(location.search).get("worker");
 
 // Highest credit first. Equal credits share a rank.
 function rankWorkers({ workers }) {
@@ -72,6 +71,7 @@ function createProfile(worker, status, entries) {
       { class: "legend" },
       createLabelledMarker({ class: `marker ${worker.state}` }, state),
       createText("strike-count", describeStrikes(worker.strike_count)),
+      createText("", worker.evidence ? `At step ${formatCount(worker.evicted_step)}.` : ""),
       createText("", worker.idle_reason),
       createText("device", describeDevice(worker)),
     ),
@@ -79,21 +79,22 @@ function createProfile(worker, status, entries) {
   ];
 }
 
-function renderProfile(status, entries) {
+function renderProfile(profileId, status, entries) {
   const worker = status.workers.find(({ worker_id }) => String(worker_id) === profileId);
   const title = worker ? ["Worker ", createWorkerLabel(worker)] : ["No worker has this ID."];
   const heading = createElement(
     "div",
     { class: "panel-heading" },
     createElement("h2", {}, ...title),
-    createElement("a", { href: "." }, "Whole run"),
+    createElement("a", { href: ".", "data-view": "run" }, "Whole run"),
   );
-  getElement("profile").hidden = false;
   updateChildren("profile", [heading, ...(worker ? createProfile(worker, status, entries) : [])]);
 }
 
 export function renderCredit(status) {
   const entries = rankWorkers(status);
   renderLeaderboard(entries);
-  if (profileId !== null) renderProfile(status, entries);
+  const profileId = new URLSearchParams(location.search).get("worker");
+  getElement("profile").hidden = profileId === null;
+  if (profileId !== null) renderProfile(profileId, status, entries);
 }

@@ -58,7 +58,8 @@ function describeState(reply, displayed, hasExited) {
   }
   if (reply.status) {
     const causes = reply.status.stalls.map((stall) => stall.cause);
-    return describeOutage("stalled", "This coordinator cannot take the lead", ...causes);
+    const action = reply.status.leader_unix_time === null ? "take the lead" : "confirm its lead";
+    return describeOutage("stalled", `This coordinator cannot ${action}`, ...causes);
   }
   if (reply.other_leader) {
     return describeOutage(
@@ -69,9 +70,9 @@ function describeState(reply, displayed, hasExited) {
   }
   const hasRestarted = displayed && displayed.start_unix_time !== reply.start_unix_time;
   return describeOutage(
-    "standby",
-    hasRestarted ? "The coordinator has restarted" : "This coordinator does not lead the run",
-    "It takes the lead unless another coordinator has it. This page then continues.",
+    "unknown",
+    hasRestarted ? "The coordinator has restarted" : "This coordinator knows of no leader",
+    "It takes the lead unless another coordinator has it. No step commits without a leader.",
   );
 }
 

@@ -31,20 +31,31 @@ function renderPanels() {
 }
 
 // A restarted coordinator reports its own copy of the ledger, which may be old, until it leads.
-// A leader's status is never older than the displayed one, even if its lease has ended, as at exit.
+// A leader without a lease may have been replaced, and has no reports of workers.
 function isDisplayable(reply) {
   if (!reply?.status) return false;
   return isFromLeader(reply) || !displayedReply || !isFromLeader(displayedReply);
 }
 
-function isFromLeader({ status }) {
-  return status.is_current || status.leader_unix_time !== null;
+// The verifiers may exit first, which ends the lease before the leader's last reply.
+function isFromLeader({ status, is_closing }) {
+  const isFinal = is_closing || status.state === "finished";
+  return status.is_current || (isFinal && status.leader_unix_time !== null);
 }
 
-// The last reply of a coordinator that stops before the run's end.
-function markStopped(reply) {
-  if (!reply.status || reply.status.state === "finished") return;
-  Object.assign(reply.status, { state: "stopped", goodput: null });
+// The last reply of a coordinator. After a run's end, its workers leave too.
+function markStopped({ status }) {
+  if (!status) return;
+  if (status.state !== "finished") {
+    Object.assign(status, { state: "stopped", goodput: null });
+    return;
+  }
+  for (const worker of status.workers.filter(({ state }) => state !== "evicted")) {
+    Object.assign(worker, { state: "offline", idle_reason: "The run is finished." });
+  }
+  for (const stage of status.stages) {
+    Object.assign(stage, { live_worker_count: 0, active_worker_count: 0 });
+  }
 }
 
 async function fetchReply(url) {
@@ -76,6 +87,16 @@ window.addEventListener("resize", renderPanels);
 getElement("loss-range").addEventListener("change", renderPanels);
 getElement("held-out-range").addEventListener("change", renderPanels);
 getElement("worker-filter").addEventListener("input", renderPanels);
+window.addEventListener("popstate", renderPanels);
+// These links load nothing, so they also work after the coordinator's exit.
+mainElement.addEventListener("click", (event) => {
+  const link = event.target.closest("a[data-view]");
+  if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  history.pushState(null, "", link.href);
+  renderPanels();
+  scrollTo(0, 0);
+});
 mainElement.addEventListener("click", ({ target }) => {
   const query = target.closest("[data-filter]")?.dataset.filter;
   if (query === undefined) return;

@@ -1,8 +1,10 @@
 // The charts of the losses, the goodput and the step latency.
 
 import { drawLineChart, drawStackedChart, sumValues } from "./charts.js";
-import { createLabelledMarker, getElement, updateChildren } from "./elements.js";
+import { createLabelledMarker, formatCount, getElement, updateChildren } from "./elements.js";
 
+// Both as in the status's goodput, which is thus the chart's last point.
+const GOODPUT_STEP_COUNT = 20;
 const OVERDUE_RATIO = 2;
 const SERIES_COLOR_COUNT = 7;
 const RECENT_VALIDATION_COUNT = 10;
@@ -34,7 +36,14 @@ export function renderHeldOutChart({ validations }) {
 
 export function renderLossChart({ status, loss_curve }) {
   const recentPoints = status.recent_steps.map(({ step, loss }) => ({ step, values: [loss] }));
-  const curvePoints = loss_curve.points.map(([step, , loss]) => ({ step, values: [loss] }));
+  const curvePoints = loss_curve.points.map(([step, count, loss]) => ({
+    step,
+    values: [loss],
+    heading: count > 1 ? `Mean of ${formatCount(count)} steps up to step` : undefined,
+  }));
+  // A rollback deletes the whole range that contains its step.
+  const lastStep = curvePoints.at(-1)?.step;
+  curvePoints.push(...recentPoints.filter(({ step }) => step > lastStep));
   const isCurveLonger = curvePoints[0]?.step < (recentPoints[0]?.step ?? Infinity);
   const points =
     getElement("loss-range").value === "all" && isCurveLonger ? curvePoints : recentPoints;
@@ -43,10 +52,12 @@ export function renderLossChart({ status, loss_curve }) {
 
 // While a step is overdue, the last point is the status's falling goodput.
 function renderGoodputChart({ status, unix_time }, intervals) {
-  // Overlapped steps commit in bursts, so each point averages as many as can be in flight.
-  const windowSize = status.settings["training.max_steps_in_flight"] ?? 1;
+  const resumedSteps = status.recent_steps.filter((step) => step.is_resumed);
   const points = intervals.map(({ step }, index) => {
-    const recent = intervals.slice(Math.max(0, index + 1 - windowSize), index + 1);
+    const resumedStep = resumedSteps.findLast((resumed) => resumed.step < step)?.step ?? -1;
+    const recent = intervals
+      .slice(Math.max(0, index + 1 - GOODPUT_STEP_COUNT), index + 1)
+      .filter((interval) => interval.step > resumedStep);
     const sumField = (name) => sumValues(recent.map((interval) => interval[name]));
     return { step, values: [sumField("admitted_count") / sumField("seconds")] };
   });

@@ -42,7 +42,12 @@ function createMessageRow(message) {
 
 // <bdi> confines the direction override characters of a name to that name.
 export function createWorkerLabel({ worker_id, name }) {
-  const link = { class: "worker-id", href: `?worker=${worker_id}`, title: "This volunteer's page" };
+  const link = {
+    class: "worker-id",
+    href: `?worker=${worker_id}`,
+    title: "This volunteer's page",
+    "data-view": "worker",
+  };
   return createElement(
     "span",
     { class: "labelled" },

@@ -13,6 +13,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import asdict, replace
 
+from stagewise.deployment.access.outdated_credentials import list_credential_warnings
 from stagewise.deployment.control import (
     STATUS_TIMEOUT_SECONDS,
     NoLeaderError,
@@ -233,6 +234,9 @@ def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
 def get_status_and_store_bans(run_directory: RunDirectory) -> RunStatus:
     """Keep each reported eviction off the nodes' disks. After an error, the next call does."""
     status = get_run_status(run_directory)
+    if status.leader_unix_time is not None:  # Otherwise its stall names the coordinators' errors.
+        warnings = list_credential_warnings(run_directory, status.leader)
+        status = msgspec.structs.replace(status, warnings=(*status.warnings, *warnings))
     worker_ids = {worker.worker_id for worker in status.workers if worker.state == "evicted"}
     if worker_ids and run_directory.bundles_directory.exists():
         # The directory may be read-only.
