@@ -617,6 +617,8 @@ Up to release 0.5.0:
 
 ## Monitoring
 
+- [`status` named a past cause, and omitted what it did not depend on](status-named-past-causes.md)
+- [The dashboard kept a replaced leader's status, and mislabelled its charts](dashboard-kept-wrong-figures.md)
 - [A stall named the healthy backup](stall-named-the-healthy-backup.md)
 - [The status reported latency when a slow verifier's active workers changed](bottleneck-with-changing-workers.md)
 - [The bottleneck named the wrong machine](bottleneck-blamed-the-wrong-machine.md)

@@ -91,7 +91,6 @@ From reading the code, unless a run is named.
 - Without file birth times, as on NFS, `chown -R` gives a local run new etcd keys.
 - With over 4,096 token files, moving an `.idx` ends a masked run's coordinator.
 - Spare embedding rows are not reset for new tokens if another tool wrote the token files.
-- After a rotation, `status` does not name a standby coordinator or a relay that has the old credentials.
 - With `click` 8.1.0, an invalid `--hours` is refused without its cause.
 - In a stage of 4, after a withheld upload, a worker with 8 kbit/s got the repetition although two fast peers were live: 20 s against 3 s. One seed, with a draw that prefers the slowest auditor.
 - A member that is absent when an attempt opens counts toward the majority in `can_omit_slow_voters`, without raising `live_count`. Three colluders of seven could then skip four slow honest workers.
