@@ -1,9 +1,11 @@
 """A machine that the operator has replaced returns, and leads no second branch. Virtual time."""
 
+import asyncio
+
 import pytest
 
 from stagewise.protocol.topology import NodeLocation
-from stagewise.storage import ledger
+from stagewise.storage import ledger, replication
 from stagewise.storage.machines import ConfiguredLocator
 from tests.storage.test_replication import get_stall_cause, use_virtual_time
 from tests.storage.test_shared_machines import assign_machines
@@ -175,5 +177,30 @@ async def test_disk_from_a_single_machine_run_is_no_quorum_with_a_later_run_file
     if later_hosts == "aab":
         cluster.start(*old_disks)
         await cluster.assert_stalled()
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("ending", ["timeout", "no_open_attempts", "no_quorum"])
+@use_virtual_time
+async def test_verifier_that_keeps_rebooting_ends_the_open_attempts_once(ending, monkeypatch):
+    monkeypatch.setattr(
+        replication, "MAX_POSTPONEMENT_SECONDS", 40.0 if ending == "timeout" else 1e6
+    )
+    cluster = await start_located_cluster("abc", "e")
+    leader = cluster.nodes["coordinator-0"]
+    leader.has_open_attempts, first_epoch = lambda: True, leader.state.epoch
+    for boot_id in "123":
+        cluster.crash_node("verifier-1")
+        cluster.locations["verifier-1"] = NodeLocation(("b" + boot_id,), ("b",), "verifier-1")
+        cluster.start("verifier-1")
+        await asyncio.sleep(5)
+        await cluster.wait_for_appends()
+    assert leader.state.epoch == first_epoch + 1 and not cluster.nodes["verifier-1"].is_current
+    if ending == "no_open_attempts":
+        leader.has_open_attempts = lambda: False
+    elif ending == "no_quorum":
+        cluster.crash_node("verifier-2")
+    await cluster.wait_until(lambda: leader.state.epoch > first_epoch + 1)
     cluster.start()
     await cluster.check_convergence()

@@ -108,6 +108,7 @@ class Leader:
         self._retry_time = 0.0
         self._attempt_end_time = asyncio.get_running_loop().time()
         self._window = AttemptWindow(self._record_attempt_end)
+        ledger.has_open_attempts = lambda: self._window.can_commit
         # Reports from before the last refusal or assignment say nothing about the next attempt.
         self._required_ledger_length = ledger.state.length
 

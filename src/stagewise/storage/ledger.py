@@ -80,6 +80,8 @@ class Ledger:
         self.on_record: Callable[[AnyRecord], None] = lambda record: None
         """Called for each record that is confirmed after the local log was loaded, on a standby
         too. `state` already includes the record."""
+        self.has_open_attempts: Callable[[], bool] = lambda: False
+        """Whether a new epoch would discard work."""
         self._host = host
         self._config = config
         self._name = name
@@ -274,7 +276,14 @@ class Ledger:
         self._next_members = ()
         self._peers.add_verifiers(members.verifiers)
         context = (cluster, self._name, self._peers, self._chain, self._shared_log)
-        self._replicator = Replicator(*context, election, quorums, self._witnesses, self._log)
+        self._replicator = Replicator(
+            *context,
+            election,
+            quorums,
+            self._witnesses,
+            self._log,
+            lambda: self.has_open_attempts(),
+        )
         data = self._data_version
         await self.append(
             Epoch(

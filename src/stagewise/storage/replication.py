@@ -51,6 +51,9 @@ ETCD_CHECK_FACTOR = 2.5
 LEASE_FACTOR = 0.9
 """A mirror promises no epoch for `failover_seconds` after a request. Clocks differ in rate."""
 
+MAX_POSTPONEMENT_SECONDS = 600.0
+"""A verifier that keeps rebooting ends open attempts at most once in this time."""
+
 
 @dataclass
 class _Follower:
@@ -97,6 +100,7 @@ class Replicator:
         quorums: list[Quorum],
         witnesses: Witnesses,
         local_log: TimedLog,
+        has_open_attempts: Callable[[], bool],
     ) -> None:
         """All `quorums` confirm the first record, and the last one confirms the others."""
         self._loop = asyncio.get_running_loop()
@@ -104,6 +108,7 @@ class Replicator:
         """Resolves to the cause."""
         self.new_locations: dict[str, NodeLocation] = {}
         """By name, that of a verifier whose move has ended the epoch."""
+        self._has_open_attempts = has_open_attempts
         self._name = name
         self._peers = peers
         self._chain = chain
@@ -135,6 +140,7 @@ class Replicator:
             locations[removed] = election.locations[removed]
         self._locations = locations
         moved_names = [name for name in locations if has_moved(quorums, name, locations[name])]
+        self._moved_names, self._start_time = moved_names, self._loop.time()
         self._followers = [
             _Follower(
                 mirror_name,
@@ -437,6 +443,9 @@ class Replicator:
             receipt = result.unmatched_receipt
             if receipt is not None and await lacks_position(self._chain, receipt):
                 raise LeadershipLostError("a worker has a receipt for a record that its log lacks")
+            if self._postpone_move(follower, result):
+                await asyncio.sleep(RETRY_FACTOR * self._failover_seconds)
+                continue
             follower.sent_confirmed_length = request.confirmed_length
             follower.request_time = request_time
             self._process_result(follower, result, round_number)
@@ -494,6 +503,17 @@ class Replicator:
                 other.is_accepted = True
                 _notify_waiters(self._work_available)
         _notify_waiters(self._reply_received)
+
+    def _postpone_move(self, follower: _Follower, result: AppendResult) -> bool:
+        """Ignore a verifier that keeps rebooting, because each epoch ends the open attempts."""
+        has_moved_again = follower.name in self._moved_names and result.location not in (
+            None,
+            self._locations[follower.name],
+        )
+        if not has_moved_again or self._loop.time() > self._start_time + MAX_POSTPONEMENT_SECONDS:
+            return False
+        follower.error = "it has rebooted or moved again"
+        return self._has_open_attempts() and self.get_stall_cause() is None
 
     def _check_location(self, name: str, location: NodeLocation | None) -> None:
         if location is not None and location != self._locations[name]:
