@@ -135,6 +135,8 @@ class FrameParser:
         self._first_chunk_time = 0.0
         self._first_chunk_bytes = 0
         self.rate_estimator = RateEstimator()
+        self.get_stall_seconds: Callable[[float], float] = lambda interval_seconds: 0.0
+        """Returns the longest time in a recent interval for which this process read no bytes."""
 
     def get_receive_buffer(self) -> memoryview:
         """Return memory, possibly none, from which `parse_chunk` need not copy the next chunk."""
@@ -159,7 +161,7 @@ class FrameParser:
                 frame, self._partial, self._unfilled = self._partial, bytearray(), memoryview(b"")
                 if size >= MIN_TIMED_FRAME_BYTES and kind != FrameKind.SEGMENT:
                     timed_bytes = len(frame) - min(self._first_chunk_bytes, TLS_RECORD_BYTES)
-                    self.rate_estimator.add_sample(timed_bytes, now - self._first_chunk_time)
+                    self._add_rate_sample(timed_bytes, now - self._first_chunk_time)
                 yield kind, call_id, memoryview(frame)[HEADER.size :]
         while view:
             end = HEADER.size
@@ -172,7 +174,7 @@ class FrameParser:
                 self._first_chunk_bytes = len(view)
                 return
             if size >= MIN_TIMED_FRAME_BYTES and kind != FrameKind.SEGMENT:
-                self.rate_estimator.add_sample(size, 0.0)
+                self._add_rate_sample(size, 0.0)
             yield kind, call_id, view[HEADER.size : end]
             view = view[end:]
 
@@ -183,6 +185,10 @@ class FrameParser:
     def discard_rate_samples(self) -> None:
         """Let the next large frame replace the estimate."""
         self.rate_estimator.discard_samples()
+
+    def _add_rate_sample(self, byte_count: int, seconds: float) -> None:
+        error_seconds = self.get_stall_seconds(seconds)
+        self.rate_estimator.add_uncertain_sample(byte_count, seconds, error_seconds)
 
     def _begin_frame(self, prefix: memoryview, size: int) -> None:
         """Keep the `prefix` of a frame, or of a header, of `size` bytes."""

@@ -64,6 +64,21 @@ class RateEstimator:
             estimate = max(size / duration for size, duration in recent)
         self.bytes_per_second = estimate
 
+    @property
+    def is_lower_bound(self) -> bool:
+        """Whether `bytes_per_second` lasts only until the next sample."""
+        return self.bytes_per_second is not None and not self._rate_samples
+
+    def add_uncertain_sample(self, byte_count: int, seconds: float, error_seconds: float) -> None:
+        """Like `add_sample`, for a frame whose first or last byte was read up to so much later."""
+        min_seconds, max_seconds = seconds - error_seconds, seconds + error_seconds
+        if not error_seconds:
+            self.add_sample(byte_count, seconds)
+        elif self.bytes_per_second is None or self.is_lower_bound:
+            self.bytes_per_second = max(self.bytes_per_second or 0.0, byte_count / max_seconds)
+        elif not min_seconds <= (expected := byte_count / self.bytes_per_second) <= max_seconds:
+            self.add_sample(byte_count, min(max(expected, min_seconds), max_seconds))
+
     def discard_samples(self) -> None:
         """Keep `bytes_per_second` only until the next sample."""
         for samples in (self._rate_samples, self._record_samples, self._long_samples):

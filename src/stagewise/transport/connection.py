@@ -29,6 +29,7 @@ from stagewise.protocol.framing import (
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.rate import RateEstimator
 from stagewise.transport.link import ClosedTransport
+from stagewise.transport.stalls import StallLog
 from stagewise.transport.token_bucket import TokenBucket
 
 Reply = TypeVar("Reply", bound=Message)
@@ -250,6 +251,14 @@ class Connection:
     def set_rate_estimator(self, estimator: RateEstimator) -> None:
         self._parser.rate_estimator = estimator
 
+    def set_stall_log(self, stall_log: StallLog) -> None:
+        """Keep the stalls of this process out of `receive_bytes_per_second`."""
+        self._parser.get_stall_seconds = stall_log.get_stall_seconds
+
+    @property
+    def is_rate_lower_bound(self) -> bool:
+        return self._parser.rate_estimator.is_lower_bound
+
     def add_rate_sample(self, byte_count: int, seconds: float) -> None:
         """Count a frame that the peer has sent on another connection."""
         self._parser.rate_estimator.add_sample(byte_count, seconds)
@@ -300,6 +309,7 @@ class Connection:
         )
         parser.max_frame_bytes = self.max_frame_bytes
         parser.rate_estimator = self._parser.rate_estimator
+        parser.get_stall_seconds = self._parser.get_stall_seconds
         self.received_byte_count += len(content)
         is_valid = len(content) == MAX_SEGMENT_BYTES
         arrival_time = self._clock() - (0.0 if parser.get_receive_buffer() else delay_seconds)

@@ -49,6 +49,7 @@ class WorkerMaintenance:
             tasks = [
                 group.create_task(self._synchronize_replicas(link)),
                 group.create_task(self._repeat_measurements(link)),
+                group.create_task(self._replace_lower_bound(link)),
             ]
             await asyncio.wait([link.connection.closed])
             for task in tasks:
@@ -83,6 +84,13 @@ class WorkerMaintenance:
                 # Small deltas can lower the estimate, but cannot raise it again.
                 if link not in pool.select_prompt_links(list(pool.links.values())):
                     await self._measure_downlink(link)
+
+    async def _replace_lower_bound(self, link: WorkerLink) -> None:
+        """A sample during a stall of this process gives only a lower bound on the uplink."""
+        while link.connection.is_rate_lower_bound:
+            await asyncio.sleep(RETRY_SECONDS)
+            if link.connection.is_rate_lower_bound:
+                await self._measure_uplink(link)
 
     async def _measure_uplink(self, link: WorkerLink) -> None:
         def is_slow() -> bool:
