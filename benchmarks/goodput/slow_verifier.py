@@ -9,6 +9,7 @@ the first ten with the quiet one. benchmarks.goodput.virtual.slow_verifier has m
 
 import argparse
 import json
+import math
 import signal
 import tempfile
 import time
@@ -59,7 +60,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--run-dir", type=Path, help="keep the run in this directory")
     parser.add_argument("--warmup-steps", type=int, default=4)
     parser.add_argument("--quiet-steps", type=int, default=12)
-    parser.add_argument("--steps", type=int, default=26, help="the quiet step times of the fault")
+    parser.add_argument("--steps", type=int, default=26, help="the quiet step times to observe")
+    parser.add_argument("--fault-steps", type=float, default=math.inf, help="those with pauses")
     return parser.parse_args()
 
 
@@ -76,7 +78,9 @@ def main() -> None:
             first, *_, last = status.recent_steps[-options.quiet_steps - 1 :]
             step_seconds = (last.unix_time - first.unix_time) / options.quiet_steps
             names, start_time = list_target_nodes(cluster, status, options.target), time.time()
-            throttle_nodes(cluster, names, options.steps * step_seconds, options)
+            fault_seconds = min(options.fault_steps, options.steps) * step_seconds
+            throttle_nodes(cluster, names, fault_seconds, options)
+            time.sleep(options.steps * step_seconds - fault_seconds)
             status = cluster.wait_until(lambda status: True)
         records = list(read_records(cluster.run_directory.get_node_directory("coordinator-0"), 0))
     commit_times, move_times, now = [], [], 0.0

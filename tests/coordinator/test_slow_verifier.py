@@ -303,6 +303,7 @@ def test_wait_for_another_stage_is_no_loss_of_a_slow_verifier():
         meter.advance_time(1.0, placements, step_count, 1.0, [0, 1], {})
     for name in ("verifier-0", "verifier-1"):
         meter.record_slowness(name)
+        meter.record_speed(name, 0.1)
     meter.advance_time(10.0, placements, 2, 1.0, [0], {})
     assert meter.has_lost_move_cost("verifier-0") and not meter.has_lost_move_cost("verifier-1")
 
@@ -319,10 +320,19 @@ def test_disk_that_was_hung_regains_its_stage_without_a_backoff():
         assert harness.totals.state.placements[1].owner == machine.name
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a timeout has no backoff")
 def test_stage_does_not_return_to_a_link_on_which_polls_time_out():
     with create_harness(*LINK_OVERRIDES[:2], verifier_count=STAGE_COUNT) as harness:
         moves, machine = record_moves(harness), harness.cluster.verifiers[1]
         machine.network.get_link(machine.name).profile = LinkProfile(5e5, 5e5)
         run_for_seconds(harness, 4 * OBSERVATION_SECONDS)
         assert len(moves) <= 1
+
+
+def test_stage_leaves_a_verifier_that_keeps_restarting_within_the_timeout():
+    with create_harness() as harness:
+        moves, machine = record_moves(harness), harness.cluster.verifiers[1]
+        for _ in range(3):
+            machine.kill_process()
+            machine.schedule_start(0.8)
+            run_for_seconds(harness, 2)
+        assert len(moves) == 1 and machine.name not in list_holders(harness)

@@ -9,7 +9,7 @@ quiet step times with that of a copy without a fault.
 
 A fault with the prefix `backup_` hits a verifier that only holds a second copy. No stage may move
 for `all_` (all verifiers), `workers_` (the stage's workers) or `larger_stage`, and none may move
-twice for `restart`.
+twice for `restart`. A suffix such as `pause:2` ends the pauses after so many quiet step times.
 """
 
 import argparse
@@ -50,9 +50,12 @@ class FaultInjector:
 
     def inject_pause(self, machine: Machine) -> None:
         world, period_seconds = self._world, self._options.period_seconds
+        end_time = world.loop.now + self._options.fault_seconds
 
         def pause_process() -> None:
-            machine.process.is_paused, now = True, world.loop.now
+            if (now := world.loop.now) > end_time:
+                return
+            machine.process.is_paused = True
             pause_seconds = period_seconds * (1 - 1 / self._options.slowdown)
             world.schedule(now + pause_seconds, world.loop.resume_process, machine.process)
             world.schedule(now + period_seconds, pause_process)
@@ -146,6 +149,8 @@ def run_fault(
 
     harness.totals.add_record = add_record
     mock.patch.object(StageDetector, "apply_event", apply_counted_event).start()
+    fault, _, step_count = fault.partition(":")
+    options.fault_seconds = float(step_count or "inf") * step_seconds
     if fault != "none":
         inject_fault(harness, fault, options)
     for count in range(1, options.steps + 1):

@@ -9,7 +9,8 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from stagewise.coordinator.forwarding import LinkForwarder
-from stagewise.coordinator.lost_time import LostTimeMeter
+from stagewise.coordinator.interruptions import PROBATION_STEP_COUNT, InterruptionCounter
+from stagewise.coordinator.lost_time import MOVE_SECONDS_RATIO, LostTimeMeter
 from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers
 from stagewise.coordinator.slowness import Slowness, SlownessMonitor
 from stagewise.coordinator.throughput import estimate_step_seconds
@@ -68,6 +69,7 @@ class _VerifierHealth:
     backoff_seconds: float = 0.0
     slowness: Slowness | None = None
     """Why it has lost its stages, for as long as it has a `failure`."""
+    seconds_since_slowness: float = math.inf
     latencies: deque[float] = field(default_factory=lambda: deque(maxlen=LATENCY_SAMPLE_COUNT))
 
 
@@ -98,8 +100,11 @@ class HealthMonitor:
         """Returns the placements that follow from `get_view`."""
         self._step_seconds: float | None = None
         """The usual step time."""
-        self._slowness = SlownessMonitor()
+        self._slowness, self._recent_slowness = SlownessMonitor(), SlownessMonitor()
+        """Of the last step, and of the last second."""
         self._lost_time = LostTimeMeter()
+        self._interruptions = InterruptionCounter(verifiers)
+        self._step_count = 0
         self._slow_holders: dict[str, Slowness] = {}
         """The slow verifiers that count as failed, until their stages have moved."""
         self._worker_access = WorkerAccessMonitor(WORKER_ACCESS_TIMEOUT_COUNT * failover_seconds)
@@ -134,7 +139,7 @@ class HealthMonitor:
 
     def record_progress(self, state: LedgerState, awaited_stages: Collection[int]) -> None:
         """Call it every `POLL_SECONDS`, with the stages for which the oldest attempt waits."""
-        self._placements = state.placements
+        self._placements, self._step_count = state.placements, state.committed_step_count
         self._step_seconds = estimate_step_seconds(state.recent_steps)
         stages = (item for report in self.get_reports() for item in report.stages.items())
         self._lost_time.advance_time(
@@ -199,7 +204,6 @@ class HealthMonitor:
     def get_view(self, machines: Mapping[str, str]) -> ClusterView:
         """Return the input of `place_stages`. `machines` has the host of each verifier."""
         reports = {name: self.get_report(name) for name in self.get_healthy()}
-        stable_seconds = STABLE_TIMEOUT_COUNT * self._failover_seconds
         failed = [name for name in reports if self._verifiers[name].failure]
         failed.sort(key=lambda name: -self._verifiers[name].seconds_since_failure)
         slow_names = filter(self._slowness.get_slowness, reports)
@@ -214,11 +218,7 @@ class HealthMonitor:
                 name: report.capacity if report and report.is_current else None
                 for name, report in reports.items()
             },
-            stable=[
-                name
-                for name in reports
-                if self._verifiers[name].healthy_seconds > stable_seconds and name not in failed
-            ],
+            stable=[name for name in reports if self._is_stable(name) and name not in failed],
             declined_stages={
                 name: [*item.declined_stages, *self._worker_access.list_unreachable_stages(name)]
                 for name, item in reports.items()
@@ -232,6 +232,15 @@ class HealthMonitor:
                 if item.is_current and item.ledger_error is None
             },
         )
+
+    def _is_stable(self, name: str) -> bool:
+        """A return is optional, so any recent sign of slowness postpones it."""
+        health, step_seconds = self._verifiers[name], self._step_seconds or 0.0
+        seconds = self._interruptions.compute_return_delay(name, step_seconds)
+        is_slow = health.seconds_since_slowness < PROBATION_STEP_COUNT * step_seconds
+        if (is_slow or self._recent_slowness.was_slow(name)) and not self._is_holder(name):
+            return False
+        return health.healthy_seconds > max(seconds, STABLE_TIMEOUT_COUNT * self._failover_seconds)
 
     def _find_machine_fault(self, name: str) -> str | None:
         health = self._verifiers.get(name)
@@ -262,7 +271,7 @@ class HealthMonitor:
             (name, peer)
             for name, report in reports.items()
             for peer, seconds in report.peer_silent_seconds.items()
-            if seconds > self._timeout_seconds and peer in reports
+            if peer in reports and seconds > max(map(self._compute_reply_timeout, (name, peer)))
         ]
 
         def get_exclusion_cost(name: str) -> tuple[int, float]:
@@ -291,6 +300,18 @@ class HealthMonitor:
         ]
         self._unreachable_peers = excluded
 
+    def _compute_reply_timeout(self, name: str) -> float:
+        """A process that runs for a fraction of the time replies that much later."""
+        monitors = self._slowness, self._recent_slowness
+        fraction = min(monitor.get_running_fraction(name) for monitor in monitors)
+        seconds = self._failover_seconds / max(fraction, 1 / MAX_SILENCE_RATIO)
+        return max(self._timeout_seconds, seconds)
+
+    def _compute_silence_timeout(self, name: str) -> float:
+        """The wait for a slow verifier's reply ends once it has cost as much as a move."""
+        move_seconds = MOVE_SECONDS_RATIO * (self._step_seconds or 0.0)
+        return max(self._timeout_seconds, min(self._compute_reply_timeout(name), move_seconds))
+
     def _is_holder(self, name: str) -> bool:
         return any(name in placement.holders for placement in self._placements)
 
@@ -302,11 +323,20 @@ class HealthMonitor:
             if health.report and health.report.performance and not self._find_machine_fault(name)
         }
         self._slowness.update(performances, self._placements)
+        recent = {
+            name: report.recent_performance
+            for name, health in self._verifiers.items()
+            if (report := health.report) and report.recent_performance
+            if not self._find_machine_fault(name)
+        }
+        self._recent_slowness.update(recent, self._placements)
         slow_names = [name for name, health in self._verifiers.items() if health.slowness]
         previous, self._slow_holders = self._slow_holders, {}
         for name in filter(self._is_holder, self._verifiers):
             if self._slowness.was_slow(name):
                 self._lost_time.record_slowness(name)
+            finding = self._recent_slowness.get_last_finding(name)
+            self._lost_time.record_speed(name, finding.relative_speed if finding else 1.0)
             is_silent = self._verifiers[name].is_timed_out
             is_costly = is_silent or self._lost_time.has_lost_move_cost(name)
             slowness = self._slowness.get_slowness(name) if is_costly else None
@@ -343,9 +373,21 @@ class HealthMonitor:
             if health.seconds_since_delay < OVERLOAD_TIMEOUT_COUNT * self._failover_seconds:
                 delayed_machines.add(self._machines[name] if self._machines else name)
         busy_seconds = min(len(delayed_machines), MAX_SILENCE_RATIO) * self._failover_seconds
-        for health in self._verifiers.values():
-            seconds = max(self._timeout_seconds, 0.0 if health.is_disconnected else busy_seconds)
+        for name, health in self._verifiers.items():
+            seconds = max(self._compute_silence_timeout(name), busy_seconds)
+            if health.is_disconnected:
+                seconds = self._timeout_seconds * self._interruptions.is_restart_awaited(name)
             health.is_timed_out |= health.silent_seconds > seconds
+        items = self._verifiers.items()
+        lost_names = [name for name, item in items if item.is_disconnected or item.is_timed_out]
+        holders = list(filter(self._is_holder, self._verifiers))
+        self._interruptions.update(lost_names, holders, self._step_count)
+
+    def _find_congestion(self, name: str) -> Slowness | None:
+        """A link on which polls time out seems repaired as soon as its stages have left."""
+        health, finding = self._verifiers[name], self._recent_slowness.get_last_finding(name)
+        is_silent = health.is_timed_out and not health.is_disconnected
+        return finding if is_silent and finding and finding.resource == "link" else None
 
     def _advance_backoffs(self) -> None:
         reports = {name: item.report for name, item in self._verifiers.items() if item.report}
@@ -353,7 +395,7 @@ class HealthMonitor:
         for name, health in self._verifiers.items():
             has_failed = health.report is not None and health.report.failure is not None
             failure = self.find_fault(name) if has_failed else self.find_access_fault(name)
-            if slowness := self._slow_holders.get(name):
+            if slowness := self._slow_holders.get(name) or self._find_congestion(name):
                 failure = f"{name} has lost its stages, because {slowness.describe_cause()}"
                 health.slowness = slowness
             elif health.slowness and health.report and health.report.disk_error:
@@ -369,6 +411,9 @@ class HealthMonitor:
                     health.backoff_seconds = max(health.backoff_seconds, seconds)
                 health.failure, health.seconds_since_failure = failure, 0.0
             health.seconds_since_failure += POLL_SECONDS
+            health.seconds_since_slowness += POLL_SECONDS
+            if not self._find_machine_fault(name) and self._slowness.get_slowness(name):
+                health.seconds_since_slowness = 0.0
             is_slow = health.slowness and not self._slowness.is_faster(name, health.slowness)
             if health.seconds_since_failure > health.backoff_seconds and not is_slow:
                 health.failure = health.slowness = None
@@ -406,14 +451,16 @@ class HealthMonitor:
         health, loop = self._verifiers[name], asyncio.get_running_loop()
         while True:
             start_time = loop.time()
+            names = [key for key, item in self._verifiers.items() if not item.is_timed_out]
             poll = Poll(
                 self.activity,
                 self._step_seconds or 0.0,
                 self._slowness.delays_workers(name),
                 self._slowness.get_utilization(name),
+                max(map(self._compute_reply_timeout, names), default=0.0),
             )
             try:
-                async with asyncio.timeout(2 * self._timeout_seconds):
+                async with asyncio.timeout(2 * self._compute_silence_timeout(name)):
                     report = await self._peers.call(name, poll, VerifierReport, channel="health")
             except TimeoutError:
                 health.report = None

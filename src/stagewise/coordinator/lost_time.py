@@ -13,6 +13,8 @@ MAX_STEP_RATIO = 1.2
 """A step of up to this multiple of the usual time loses nothing."""
 MOVE_STEP_COUNT = 2.5
 """The cost of a move, in such steps. A longer wait would already have paid for one."""
+MOVE_SECONDS_RATIO = MOVE_STEP_COUNT * MAX_STEP_RATIO
+"""The cost of a move, as a multiple of the usual step time."""
 USUAL_STEP_GROWTH = 1.02
 """In each step of a slow verifier, because the workers may have become slower meanwhile."""
 _WORKER_RESOURCES: tuple[ResourceName, ...] = ("worker_uplink", "worker_downlink", "worker_device")
@@ -21,16 +23,24 @@ _WORKER_RESOURCES: tuple[ResourceName, ...] = ("worker_uplink", "worker_downlink
 @dataclass
 class _Account:
     lost_step_count: float = 0.0
+    slow_step_count: float = 0.0
+    """The part of the waits that the verifier's own slowness explains."""
+    relative_speed: float = 1.0
+    """In the last second."""
     usual_step_seconds: float | None = None
     """At the end of the last step in which the verifier was not slow."""
     was_slow: bool = False
     """Since the last commit."""
 
+    def clear_counts(self) -> None:
+        self.lost_step_count = self.slow_step_count = 0.0
+
 
 class LostTimeMeter:
     """Each wait adds to a holder's sum, and each commit subtracts the time of an allowed step.
 
-    A step in which the holder was not slow clears the sum.
+    A step in which the holder was not slow clears the sum. A move pays once the loss has reached
+    its cost and continues, so that no slowness costs over twice as much as the better choice.
     """
 
     def __init__(self) -> None:
@@ -41,7 +51,13 @@ class LostTimeMeter:
         """Until the first commit after a move, the time is that move's cost."""
 
     def has_lost_move_cost(self, name: str) -> bool:
-        return self._accounts[name].lost_step_count >= MOVE_STEP_COUNT
+        """Commits come in bursts, so a long wait alone does not show that it is the cause."""
+        account = self._accounts[name]
+        step_count = min(account.lost_step_count, account.slow_step_count)
+        return step_count >= MOVE_STEP_COUNT and account.relative_speed < 1
+
+    def record_speed(self, name: str, relative_speed: float) -> None:
+        self._accounts[name].relative_speed = relative_speed
 
     def record_slowness(self, name: str) -> None:
         self._accounts[name].was_slow = True
@@ -60,7 +76,7 @@ class LostTimeMeter:
         if placements != self._placements:
             self._placements, self._is_refilling = placements, True
             for account in self._accounts.values():
-                account.lost_step_count = 0.0
+                account.clear_counts()
         elif commit_count:
             self._is_refilling = False
         if self._is_refilling or step_seconds is None:
@@ -69,7 +85,8 @@ class LostTimeMeter:
         for name in {name for placement in placements for name in placement.holders}:
             account = self._accounts[name]
             if commit_count and not account.was_slow:
-                account.usual_step_seconds, account.lost_step_count = step_seconds, 0.0
+                account.usual_step_seconds = step_seconds
+                account.clear_counts()
             elif account.usual_step_seconds:
                 account.usual_step_seconds *= USUAL_STEP_GROWTH**commit_count
             account.was_slow &= not commit_count
@@ -77,7 +94,9 @@ class LostTimeMeter:
             if name in awaited_names:
                 others = (item for key, item in usages.items() if placements[key].owner != name)
                 usual_seconds = account.usual_step_seconds or _estimate_step_seconds(others)
-                count += seconds / (MAX_STEP_RATIO * min(step_seconds, usual_seconds))
+                wait_count = seconds / (MAX_STEP_RATIO * min(step_seconds, usual_seconds))
+                count += wait_count
+                account.slow_step_count += wait_count * (1 - account.relative_speed)
             # The upper bound lets a few usual steps cancel an old stall.
             account.lost_step_count = min(max(0.0, count), 2 * MOVE_STEP_COUNT)
 

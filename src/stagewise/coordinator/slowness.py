@@ -103,9 +103,17 @@ class SlownessMonitor:
         min_weight = MIN_TOTAL_WEIGHT if name in self._performances else RESOURCE_WEIGHT
         return self._findings[name][0] if self._get_total_weight(name) >= min_weight else None
 
+    def get_last_finding(self, name: str) -> Slowness | None:
+        return self._findings[name][0] if name in self._findings else None
+
     def was_slow(self, name: str) -> bool:
         """Return whether it was slow in the last period."""
         return name in self._findings
+
+    def get_running_fraction(self, name: str) -> float:
+        """Return the fraction of the last period in which its process could run."""
+        item = self._known.get(name)
+        return 1 - max(item.late_fraction, item.paused_fraction) if item else 1.0
 
     def delays_workers(self, name: str) -> bool:
         """Return whether anything but its disk was slow in the last period."""

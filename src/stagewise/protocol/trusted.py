@@ -184,6 +184,8 @@ class Poll(Message, frozen=True):
     """The verifier's processor or link is slow, so its workers seem late."""
     utilization: float = 0.0
     """Of the verifier's processor or link, in its last period."""
+    reply_seconds: float = 0.0
+    """The longest time that the leader allows any verifier for a reply, or 0 for the default."""
 
 
 class OpenForwarding(Message, frozen=True):
@@ -309,3 +311,5 @@ class VerifierReport(Message, frozen=True):
     """The connected workers, including those that have not sent `Ready`."""
     performance: Performance | None = None
     """None until the first period has ended."""
+    recent_performance: Performance | None = None
+    """Of the last second."""

@@ -207,6 +207,7 @@ class Verifier:
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name is None:
+            connection.set_stall_log(self._meter.stall_log)
             self._admissions.accept_connection(connection)
         else:
             connection.handler = functools.partial(self._handle_trusted, connection)
@@ -381,6 +382,7 @@ class Verifier:
 
     def _create_report(self, poll: Poll) -> VerifierReport:
         self._meter.step_seconds = poll.step_seconds
+        self._prober.reply_seconds = poll.reply_seconds or self._config.cluster.failover_seconds
         for stage in self._list_loaded_stages():
             stage.workers.pool.meter.record_verifier_utilization(poll.utilization)
         if poll.is_slow:
@@ -405,6 +407,7 @@ class Verifier:
             lost_owners=self._admissions.list_lost_owners(),
             admitted_worker_ids=self._admissions.list_admitted_workers(),
             performance=self._meter.performance,
+            recent_performance=self._meter.recent_performance,
         )
 
     async def _watch_strikes(self, request: WatchStrikes) -> PendingStrikes:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import math
 import statistics
 from collections import Counter
@@ -13,6 +12,7 @@ from typing import Any
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.performance import Performance, ProcessUsage, ResourceSample, TrafficSample
 from stagewise.transport.host import Disk, Host
+from stagewise.transport.stalls import StallLog
 
 TICK_SECONDS = 0.0437
 """Divides no usual period of throttling, so that the ticks sample all its phases."""
@@ -98,6 +98,8 @@ class MeteredHost:
 
 @dataclass
 class _Period:
+    start_disk_byte_count: int
+    start_disk_busy_seconds: float
     seconds: float = 0.0
     tick_count: int = 0
     late_tick_count: int = 0
@@ -132,6 +134,17 @@ class _Period:
         utilization = min(1.0, late_fraction + self.cpu_seconds / self.seconds)
         return ResourceSample(1 / seconds, utilization, seconds)
 
+    def compute_disk_sample(self, disk: MeteredDisk, previous: ResourceSample) -> ResourceSample:
+        """A period without a write, or without a finished probe, repeats the previous value."""
+        byte_count = disk.byte_count - self.start_disk_byte_count
+        busy_seconds = disk.get_busy_seconds() - self.start_disk_busy_seconds
+        is_probed = math.isfinite(self.disk_probe_seconds)
+        return ResourceSample(
+            byte_count / busy_seconds if busy_seconds else previous.speed,
+            busy_seconds / self.seconds,
+            self.disk_probe_seconds if is_probed else previous.probe_seconds,
+        )
+
 
 class PerformanceMeter:
     """No measurement depends on the size of a stage, or on what its workers do."""
@@ -150,69 +163,70 @@ class PerformanceMeter:
         """The usual step time. A shorter period could cover only one phase of a step."""
         self.performance: Performance | None = None
         """Of the last complete period."""
+        self.recent_performance: Performance | None = None
+        """Of the last sample, which shows whether a slowness continues."""
         self.on_stall: Callable[[], None] = lambda: None
         """Called when the event loop has not run for `STALL_SECONDS`."""
-        self._period = _Period()
+        self.stall_log = StallLog()
+        self._periods: tuple[_Period, ...] = ()
         self._due_time = 0.0
 
     def record_disk_probe(self, seconds: float) -> None:
-        self._period.disk_probe_seconds = min(self._period.disk_probe_seconds, seconds)
+        for period in self._periods:
+            period.disk_probe_seconds = min(period.disk_probe_seconds, seconds)
 
     async def run(self) -> None:
         """Run until cancelled."""
-        loop, disk = asyncio.get_running_loop(), self._host.disk
+        loop = asyncio.get_running_loop()
         sample_time = self._due_time = loop.time()
-        usage = self._host.measure_usage()
-        for period_number in itertools.count():
-            period = self._period = _Period()
-            byte_count, busy_seconds = disk.byte_count, disk.get_busy_seconds()
-            while period.seconds < max(self._min_period_seconds, self.step_seconds):
-                while (seconds := loop.time() - sample_time) < SAMPLE_SECONDS:
-                    await self._wait_for_tick()
-                sample_time += seconds
-                previous, usage = usage, self._host.measure_usage()
+        usage, long_period = self._host.measure_usage(), self._create_period()
+        while True:
+            self._periods = long_period, (short_period := self._create_period())
+            while (seconds := loop.time() - sample_time) < SAMPLE_SECONDS:
+                await self._wait_for_tick()
+            sample_time += seconds
+            previous, usage = usage, self._host.measure_usage()
+            for period in self._periods:
                 period.add_sample(previous, usage, seconds)
-            self.performance = Performance(
-                period_number,
-                period.compute_late_fraction(),
-                period.paused_seconds / period.seconds,
-                period.compute_processor_sample(),
-                self._compute_disk_sample(
-                    disk.byte_count - byte_count, disk.get_busy_seconds() - busy_seconds
-                ),
-                TrafficSample(statistics.fmean(period.sent_rates), max(period.sent_rates)),
-                TrafficSample(statistics.fmean(period.received_rates), max(period.received_rates)),
-                {
-                    name: period.delayed_tick_counts[name] / period.tick_count
-                    for name in self._get_probe_delays()
-                },
-            )
+            self.recent_performance = self._finish_period(short_period, self.recent_performance)
+            if long_period.seconds >= max(self._min_period_seconds, self.step_seconds):
+                self.performance = self._finish_period(long_period, self.performance)
+                long_period = self._create_period()
+
+    def _create_period(self) -> _Period:
+        return _Period(self._host.disk.byte_count, self._host.disk.get_busy_seconds())
+
+    def _finish_period(self, period: _Period, previous: Performance | None) -> Performance:
+        return Performance(
+            previous.period_number + 1 if previous else 0,
+            period.compute_late_fraction(),
+            period.paused_seconds / period.seconds,
+            period.compute_processor_sample(),
+            period.compute_disk_sample(
+                self._host.disk, previous.disk if previous else ResourceSample(math.inf, 0.0)
+            ),
+            TrafficSample(statistics.fmean(period.sent_rates), max(period.sent_rates)),
+            TrafficSample(statistics.fmean(period.received_rates), max(period.received_rates)),
+            {
+                name: period.delayed_tick_counts[name] / period.tick_count
+                for name in self._get_probe_delays()
+            },
+        )
 
     async def _wait_for_tick(self) -> None:
         """The ticks are on a fixed grid, so the late ones sample when the loop could not run."""
-        loop, period = asyncio.get_running_loop(), self._period
         cpu_seconds = self._host.get_cpu_seconds()
-        await asyncio.sleep(self._due_time - loop.time())
-        delay_seconds = max(0.0, loop.time() - self._due_time)
+        delay_seconds = await self.stall_log.sleep_until(self._due_time)
         paused_seconds = delay_seconds - (self._host.get_cpu_seconds() - cpu_seconds)
-        if paused_seconds > MIN_PAUSE_SECONDS:
-            period.paused_seconds += paused_seconds
         if delay_seconds > STALL_SECONDS:
             self.on_stall()
         tick_count = 1 + int(delay_seconds / TICK_SECONDS)
         self._due_time += tick_count * TICK_SECONDS
-        period.tick_count += tick_count
-        period.late_tick_count += math.ceil((delay_seconds - LATE_TICK_SECONDS) / TICK_SECONDS)
-        for name, is_delayed in self._get_probe_delays().items():
-            period.delayed_tick_counts[name] += tick_count * is_delayed
-
-    def _compute_disk_sample(self, byte_count: int, busy_seconds: float) -> ResourceSample:
-        """A period without a write, or without a finished probe, repeats the previous value."""
-        period = self._period
-        previous = self.performance.disk if self.performance else ResourceSample(math.inf, 0.0)
-        is_probed = math.isfinite(period.disk_probe_seconds)
-        return ResourceSample(
-            byte_count / busy_seconds if busy_seconds else previous.speed,
-            busy_seconds / period.seconds,
-            period.disk_probe_seconds if is_probed else previous.probe_seconds,
-        )
+        probe_delays = self._get_probe_delays()
+        for period in self._periods:
+            if paused_seconds > MIN_PAUSE_SECONDS:
+                period.paused_seconds += paused_seconds
+            period.tick_count += tick_count
+            period.late_tick_count += math.ceil((delay_seconds - LATE_TICK_SECONDS) / TICK_SECONDS)
+            for name, is_delayed in probe_delays.items():
+                period.delayed_tick_counts[name] += tick_count * is_delayed

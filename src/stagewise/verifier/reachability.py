@@ -15,7 +15,7 @@ from stagewise.verifier.supervision import run_with_restarts
 
 PROBE_INTERVAL_FACTOR = 0.25
 PROBE_TIMEOUT_FACTOR = 2
-"""The interval and the timeout of a probe, in units of `failover_seconds`."""
+"""The interval of probes in units of `failover_seconds`, and their timeout in `reply_seconds`."""
 PROBE_PADDING = bytes(10_000)
 """Exceeds a jumbo frame, because a link can drop only the packets of full size."""
 DELAY_RATIO, MIN_DELAY_SECONDS = 1.5, 0.002
@@ -53,6 +53,8 @@ class LinkProber:
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._linked_verifiers: list[str] = []
         self.epoch = 0
+        self.reply_seconds = cluster.failover_seconds
+        """As the leader allows for a reply, so that a slow peer keeps its connections."""
 
     def add_verifiers(self, verifiers: Sequence[str]) -> None:
         self._peers.add_verifiers(verifiers)
@@ -100,11 +102,11 @@ class LinkProber:
     async def _probe_verifier(self, name: str) -> None:
         self._unanswered_since.setdefault(name, asyncio.get_running_loop().time())
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_FACTOR * self._failover_seconds):
+            async with asyncio.timeout(PROBE_TIMEOUT_FACTOR * self.reply_seconds):
                 await self._peers.call(name, Probe(PROBE_PADDING, self.epoch), Done)
         except (TimeoutError, RequestError):
             # A peer refuses briefly after an election. If that lasts, it may have a successor.
-            if self.get_silent_seconds()[name] > self._failover_seconds:
+            if self.get_silent_seconds()[name] > self.reply_seconds:
                 self._timed_out_names.add(name)
                 self._peers.disconnect(name)
         except ConnectionError:
