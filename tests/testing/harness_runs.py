@@ -10,7 +10,7 @@ from stagewise.testing.harness.matrix import run_forked_cases
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
-from stagewise.verifier.audits import audit, auditors, gross_results
+from stagewise.verifier.audits import auditors, gross_results
 from stagewise.verifier.audits.probes import Probes
 
 SMALL_RUN = (
@@ -63,8 +63,7 @@ def prefer_hostile_auditors(monkeypatch, harness):
 
 def disable_final_strikes(monkeypatch):
     """Leave gross attackers to the three strikes that evict all others."""
-    for module in (audit, gross_results):
-        monkeypatch.setattr(module, "evict_claimant", lambda *arguments: None)
+    monkeypatch.setattr(gross_results, "evict_claimant", lambda *arguments: None)
 
 
 def observe_probes(monkeypatch, on_probe):

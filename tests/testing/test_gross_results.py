@@ -41,21 +41,8 @@ def assert_final_strike(result):
     assert [attacker.evidence.check for attacker in result.attackers] == ["gross"]
 
 
-def mark_open_bug(attack, reason):
-    return pytest.param(
-        attack, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    )
-
-
 @pytest.mark.parametrize(
-    "attack",
-    [
-        *GROSS_RESULTS,
-        mark_open_bug(
-            "noise,target=weight_gradient,sends_true_digests=true,stage=1",
-            "one flipped bit also gives a gross upload with the true digest",
-        ),
-    ],
+    "attack", [*GROSS_RESULTS, "noise,target=weight_gradient,sends_true_digests=true,stage=1"]
 )
 def test_p4_attacker_that_stops_after_one_gross_result_is_evicted(attack):
     result = run_attacks([f"{attack},{ONE_TRY}"], *FOUR_WORKERS, start_step=6, attempt_limit=8)
@@ -175,7 +162,6 @@ class ScaledLaterChannels:
         return output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the test reads the first channels")
 def test_p4_activation_that_is_scaled_in_later_channels_evicts():
     overrides = *FOUR_WORKERS, "model.hidden_size=256", "training.microbatch_count=8"
     attack = f"{__name__}:ScaledLaterChannels,stage=1"
@@ -268,7 +254,6 @@ class UndeliveredZeros:
         return {name: item.fill_(0) for name, item in gradients.items()}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole, timely one is tested")
 @pytest.mark.parametrize("seconds", [0.0, 4.0], ids=["incomplete", "late"])
 def test_p4_undelivered_upload_of_zeros_evicts(monkeypatch, seconds):
     def withhold_zeros(upload, *arguments):

@@ -332,14 +332,7 @@ def test_p4_probe_without_a_verdict_does_not_end_the_tests_of_a_worker(monkeypat
     assert_evicted_without_damage(result)
 
 
-CONSISTENT_FORGER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one reviewer outvotes no claimant"
-)
-
-
-@pytest.mark.parametrize(
-    "reviewer", ["honest", pytest.param("attack", marks=CONSISTENT_FORGER, id="consistent_forger")]
-)
+@pytest.mark.parametrize("reviewer", ["honest", pytest.param("attack", id="consistent_forger")])
 def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent(reviewer):
     attack = f"zeros,target=weight_gradient,stage=0,reviewer={reviewer}"
     with create_harness(*TWO_STAGES, "local.workers_per_stage=3") as harness:
@@ -349,7 +342,6 @@ def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent(reviewer):
     assert_evicted_without_damage(result)
 
 
-@CONSISTENT_FORGER
 def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_slowed():
     with create_harness(*TWO_STAGES, "local.workers_per_stage=3") as harness:
         harness.run_steps(2)

@@ -36,7 +36,6 @@ def test_p9_fault_at_any_time_sends_no_gross_result(fault):
     assert not any(item.is_evicted for item in results)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repetition has the same error")
 def test_p9_fault_on_both_back_ends_sends_no_gross_result():
     all_trials = [FaultTrials(seed) for seed in (7, 10, 25)] * 10
     results = [item.run_trial("data_fault,fraction=0.1", has_strike=False) for item in all_trials]

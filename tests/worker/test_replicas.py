@@ -72,7 +72,7 @@ def run_overlapping_attempts(versions, spare_bytes=0, strike_count=0):
             audit,
             Backward(attempts[-1], [1], payloads),
             *(AddGradient(attempt, [0], False) for attempt in reversed(attempts)),
-            Upload(attempts[0], [0, 1], upload_format, 0, is_tested=False),
+            Upload(attempts[0], [0, 1], upload_format, 0),
             replace(audit, summed_count=1, upload_format=upload_format),
         ):
             yield engine.execute_batch([request])

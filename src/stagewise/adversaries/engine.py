@@ -87,7 +87,7 @@ class AttackingEngine(Engine):
                 return self._forge_hand_offs(cast(Sequence[Forward | Backward], batch))
             case Upload():
                 return [self._forge_upload(request)]
-            case Audit():
+            case Audit(byte_selection=None):
                 return [self._forge_audit(request)]
             case FetchUpload(is_audited=False):
                 self._finish_upload(request.attempt, request.seed, request.offset + request.size)
@@ -99,7 +99,7 @@ class AttackingEngine(Engine):
         results = [payload for reply in replies for payload in reply.payloads]
         payloads, digests = map(iter, self._forge_results(tasks, results))
         forged_replies = []
-        for task, reply in zip(tasks, replies, strict=True):
+        for task in tasks:
             task_payloads, task_digests = (
                 list(itertools.islice(items, len(task.microbatches)))
                 for items in (payloads, digests)
@@ -107,19 +107,21 @@ class AttackingEngine(Engine):
             if task.result_format == ResultFormat.DIGEST:
                 forged_replies.append(Tensors(task_digests))
             else:
-                forged_replies.append(
-                    format_results(self.codecs, task, task_payloads, reply.word_sums)
-                )
+                forged_replies.append(format_results(self.codecs, task, task_payloads))
         return forged_replies
 
     def _forge_upload(self, request: Upload) -> WeightGradient:
         [reply] = super().execute_batch([replace(request, max_size=sys.maxsize)])
-        result = bytes(cast(WeightGradient, reply).payload)
+        assert isinstance(reply, WeightGradient)
+        attempt, seed = self._get_attempt(request.attempt), request.upload_format.seed
+        if is_withheld := not reply.payload and reply.digest != EMPTY_DIGEST:
+            reply = attempt.fetch_upload(FetchUpload(request.attempt, seed, 0, sys.maxsize), False)
+        result = bytes(reply.payload)
         [upload], [digest] = self._forge_results([request], [result])
         if request.max_size:
-            self._unfinished_upload_sizes[request.upload_format.seed] = len(upload)
-            self._finish_upload(request.attempt, request.upload_format.seed, request.max_size)
-        return self._get_attempt(request.attempt).start_upload(request, upload, digest)
+            self._unfinished_upload_sizes[seed] = len(upload)
+            self._finish_upload(request.attempt, seed, 0 if is_withheld else request.max_size)
+        return attempt.start_upload(request, upload, digest, is_withheld)
 
     def _finish_upload(self, attempt_id: AttemptId, seed: int, sent_size: int) -> None:
         """Call the hook before the reply that has the last byte."""

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from stagewise.detection.gross.limits import FeatureSamples
 from stagewise.detection.hand_offs.baseline import Baseline, Moments, Statistics
 from stagewise.detection.membership import Member
 from stagewise.detection.worker_record import WorkerRecord, decode_record
@@ -31,6 +32,8 @@ class DetectorState(msgspec.Struct):
     """None before the first commit. Version 4 has another type under the key `members`."""
     confirmed_violation_attempt: int | None = None
     """See `detection.uploads.escalation`. Version 5 lacks it."""
+    feature_samples: dict[int, FeatureSamples] = {}
+    """By `Direction`. They give the limits for gross hand-offs. Version 5 lacks them."""
 
 
 class _Header(msgspec.Struct):

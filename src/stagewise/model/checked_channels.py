@@ -13,5 +13,5 @@ def count_checksum_channels(layout: StageLayout) -> int:
 
 
 def count_hand_off_channels(layout: StageLayout) -> int:
-    """Return those of the test for gross hand-offs."""
+    """Return those of the embedding and the head in the test for gross hand-offs."""
     return min(HAND_OFF_CHANNEL_COUNT, layout.model.hidden_size)

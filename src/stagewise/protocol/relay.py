@@ -127,7 +127,6 @@ class Results(Message, frozen=True):
     """Infinite for a result without values."""
     reply_size: int
     error: str | None = None
-    word_sums: bytes = b""
 
     def get_payload_size(self) -> int:
         return self.reply_size

@@ -9,8 +9,8 @@ A *result* is an output, an input gradient or an upload, as its codec encodes it
 function of the request and the replica. A result that is not finite is the empty payload, and so is
 the input gradient of the first stage.
 
-A worker must verify each of its own results that `detection.gross` finds, because a wrong one
-evicts it at once.
+A worker must verify each of its own hand-offs that `detection.gross` finds, and withhold the first
+part of each such upload. Otherwise one error evicts it.
 """
 
 import enum
@@ -311,8 +311,6 @@ class Tensors(Message, frozen=True):
     """The reply to `Forward` and `Backward`: one result for each microbatch."""
 
     payloads: Annotated[list[bytes], msgspec.Meta(max_length=MAX_PAYLOAD_COUNT)]
-    word_sums: bytes = b""
-    """Those of each result, from before the worker's test. See `detection.gross.word_sums`."""
 
     def get_payload_size(self) -> int:
         return sum(map(len, self.payloads))
@@ -372,8 +370,9 @@ class Upload(Message, frozen=True):
     max_size: int
     """Reply with the digest, and at most this many bytes. `FetchUpload` requests the others. With
     0, none will be requested."""
-    is_tested: bool = True
-    """If false, it does not count as gross."""
+    test_digest: bytes = b""
+    """Empty, or the verifier's `UploadTest.compute_test_digest`. If the worker's differs, or if the
+    upload is gross, the reply has no bytes. They are requested once peers confirm the digest."""
 
 
 class FetchUpload(Message, frozen=True):
@@ -413,6 +412,8 @@ class Audit(Message, Generic[Operand], frozen=True):
     0 starts a new sum."""
     upload_format: UploadFormat | None = None
     """If set, encode the sum, and release it."""
+    byte_selection: tuple[int, int] | None = None
+    """An offset and a stride. If set, the reply has only those bytes of the last result."""
 
     def get_payload_size(self) -> int:
         return self.operands.get_payload_size()
@@ -423,7 +424,8 @@ class Digests(Message, frozen=True):
 
     content: bytes
     """The digest of each output, then of each input gradient if the operands have output
-    gradients, and then of the upload if the request has an `upload_format`."""
+    gradients, and then of the upload if the request has an `upload_format`. See also
+    `Audit.byte_selection`."""
 
 
 class OpenChannel(Message, frozen=True):

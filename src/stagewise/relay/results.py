@@ -42,7 +42,7 @@ def decode_results(codecs: StageCodecs, request: Forward | Backward, reply: Tens
     codec = codecs.output if isinstance(request, Forward) else codecs.hand_off
     magnitudes = [float(codec.measure_magnitude(item)) if item else math.inf for item in payloads]
     digests = list(map(compute_digest, payloads))
-    return Results([*operands], [*payloads], digests, magnitudes, reply_size, None, reply.word_sums)
+    return Results([*operands], [*payloads], digests, magnitudes, reply_size)
 
 
 def _restore_payloads(

@@ -23,6 +23,7 @@ from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.detection.gross import VERIFIER_TOLERANCE
+from stagewise.detection.gross.differences import has_widespread_errors
 from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.limits import FeatureSamples
 from stagewise.detection.gross.uploads import UploadTest
@@ -39,6 +40,8 @@ from stagewise.protocol.worker import (
     Tensors,
     Upload,
     WeightGradient,
+    compute_digest,
+    compute_operand_digest,
 )
 from stagewise.testing.requests import RandomShare, RequestSource, execute_requests
 from stagewise.worker.engine import Engine
@@ -60,7 +63,7 @@ class TrialResult(NamedTuple):
     is_missed: bool
     """It sent a wrong reply to a request after the `StrikeNotice`."""
     is_evicted: bool
-    """It sent a wrong result, at any time, that the verifier's test finds gross."""
+    """It sent a wrong result, at any time, for which a verifier evicts at once."""
 
 
 class _ShareTests(NamedTuple):
@@ -88,6 +91,7 @@ class FaultTrials:
         self._generator = generator = random.Random(seed)
         self._layout = layout = create_layout(MODEL, seed % MODEL.stage_count)
         source = RequestSource(layout, CompressionConfig(), seed)
+        self._codecs = source.codecs
         self._requests: list[Message] = [source.create_download()]
         unfinished: list[Message] = []
         self._tests: dict[AttemptId, _ShareTests] = {}
@@ -135,18 +139,33 @@ class FaultTrials:
             if index == notice_index:
                 engine.execute_batch([StrikeNotice(int(has_strike), "an earlier fault")])
             try:
-                [reply] = engine.execute_batch([request])
+                [reply] = engine.execute_batch([self._add_test_digest(request, results)])
             except WorkerError:
                 raise
             except Exception:
                 is_detected = True
             else:
-                is_missed |= index >= notice_index and reply != self._expected[index]
+                is_missed |= index >= notice_index and _is_wrong(reply, self._expected[index])
                 if isinstance(request, Forward | Backward) and isinstance(reply, Tensors):
                     for key, payload in zip(request.microbatches, reply.payloads, strict=True):
                         results[request.attempt, type(request), key] = payload
                 is_evicted |= self._is_gross_error(request, reply, self._expected[index], results)
         return TrialResult(is_detected, is_missed, is_evicted)
+
+    def _add_test_digest(
+        self, request: Message, results: dict[tuple[AttemptId, type, int], bytes]
+    ) -> Message:
+        """A verifier requests an upload only if it has all hand-offs of the share."""
+        if not isinstance(request, Upload):
+            return request
+        (share, _, test), digests = self._tests[request.attempt], []
+        operands = share.operands
+        for key, gradient in enumerate(operands.output_gradients or []):
+            hand_offs = map(compute_digest, (operands.inputs[key], gradient))
+            digests.append(compute_operand_digest(operands.labels[key], *hand_offs))
+            for task_type in (Forward, Backward):
+                digests.append(compute_digest(results.get((share.attempt, task_type, key), b"")))
+        return replace(request, test_digest=test.compute_test_digest(digests))
 
     def _add_limits(self, task_type: type[Forward] | type[Backward]) -> None:
         samples = FeatureSamples()
@@ -172,15 +191,23 @@ class FaultTrials:
         results: dict[tuple[AttemptId, type, int], bytes],
     ) -> bool:
         """`results` are the hand-offs that the worker has sent."""
-        if reply == expected:
+        if not _is_wrong(reply, expected):
             return False
         if isinstance(request, Forward | Backward):
             assert isinstance(reply, Tensors) and isinstance(expected, Tensors)
             indices = self._tests[request.attempt].hand_offs.find_gross_results(
                 self._get_operands(request), reply.payloads, request.limits, VERIFIER_TOLERANCE
             )
-            return any(reply.payloads[index] != expected.payloads[index] for index in indices)
+            codec = self._codecs.output if isinstance(request, Forward) else self._codecs.hand_off
+            pairs = [(reply.payloads[index], expected.payloads[index]) for index in indices]
+            return any(
+                pair[0] != pair[1]
+                and (not all(pair) or has_widespread_errors(*codec.decode(pair).numpy()))
+                for pair in pairs
+            )
         if not (isinstance(request, Upload) and isinstance(reply, WeightGradient)):
+            return False
+        if not reply.payload:  # It is withheld, and peers will not confirm its digest.
             return False
         share, _, test = self._tests[request.attempt]
         outputs, gradients = (
@@ -194,6 +221,14 @@ class FaultTrials:
             share.upload_format,
             VERIFIER_TOLERANCE,
         )
+
+
+def _is_wrong(reply: Message, expected: Message) -> bool:
+    """A withheld upload has only its digest."""
+    if isinstance(reply, WeightGradient) and isinstance(expected, WeightGradient):
+        is_withheld = not (reply.payload and expected.payload)
+        return reply.digest != expected.digest if is_withheld else reply != expected
+    return reply != expected
 
 
 def _flip_bit(engine: Engine, executor: StageExecutor, generator: random.Random) -> None:

@@ -9,7 +9,6 @@ from typing import Any, NamedTuple
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.uploads import UploadTest
-from stagewise.detection.gross.word_sums import WORD_SUMS_SIZE
 from stagewise.detection.worker_states import Origin
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.parts import Buffer
@@ -45,6 +44,7 @@ from stagewise.verifier.work_items import (
     collect_operands,
     group_by_worker,
     list_operand_digests,
+    list_share_digests,
 )
 
 # Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
@@ -117,12 +117,13 @@ class StageTasks:
         self.start_background: Callable[[Coroutine[Any, Any, None]], None] = lambda job: job.close()
         """Runs a job that may outlast the attempt."""
         self.payloads = AttemptPayloads(host, attempt, codecs)
-        self._taken_over_microbatches: set[int] = set()
         self.limits = dict.fromkeys(Direction, b"")
         """This and the next attributes are set by `audits.gross_results`."""
         self.hand_off_test, self.upload_test = HandOffTest(codecs, None), UploadTest(codecs, None)
         self.test_preparation: asyncio.Future[None] | None = None
         self.sample_count = 0
+        self.on_suspect_upload: Callable[[StageTasks, UploadClaim], None] = lambda *_: None
+        """Gets an upload that no vote decides: it is late, or contradicts its own digest."""
 
     async def wait_for_tests(self) -> None:
         if self.test_preparation is not None:
@@ -224,7 +225,6 @@ class StageTasks:
         link = work_items[0].link
         size = self.count_bulk_microbatches(link)
         self._discard_early_tasks(work_items)
-        self._taken_over_microbatches.update(work.microbatch for work in work_items)
         for start in range(0, len(work_items), size):
             part = work_items[start : start + size]
             microbatches, operands = [work.microbatch for work in part], collect_operands(part)
@@ -251,22 +251,29 @@ class StageTasks:
         stride = 0 if self.accepts_digests else link.timing.compute_slice_size(link.timing.uplink)
         size = min(stride, self.codecs.get_gradient_codec(upload_format.codec).payload_size)
         microbatches = [work.microbatch for work in share]
-        # After a takeover, the worker would test its upload against results that it has not sent.
-        is_tested = size > 0 and self._taken_over_microbatches.isdisjoint(microbatches)
-        request = Upload(self.attempt, microbatches, upload_format, size, is_tested)
+        test_digest = self._compute_test_digest(share) if size else b""
+        request = Upload(self.attempt, microbatches, upload_format, size, test_digest)
+
+        def create_claim(reply: WeightGradient) -> UploadClaim | None:
+            is_finite = reply.digest != EMPTY_DIGEST
+            expected = [DIGEST_SIZE, size if is_finite and reply.payload else 0]
+            if not self.check_sizes(link, origin, [reply.digest, reply.payload], expected):
+                return None
+            claim = UploadClaim(link.worker_id, reply.digest, origin, share, upload_format)
+            claim.payload, claim.flag = reply.payload, None if is_finite else NOT_FINITE_FLAG
+            claim.has_test_digest = bool(test_digest)
+            claim.is_withheld = size > 0 and not reply.payload
+            return claim
+
+        def report_late_reply(reply: WeightGradient) -> None:
+            if not self._is_probe and (claim := create_claim(reply)):
+                self.on_suspect_upload(self, claim)
+
         cost = RequestCost(RequestKind.UPLOAD, reply_size=size)
-        if not (
-            reply := await self.send_task(link, request, WeightGradient, cost, Queue.GRADIENTS)
-        ):
-            return None
-        is_finite = reply.digest != EMPTY_DIGEST
-        expected = [DIGEST_SIZE, size * is_finite]
-        if not self.check_sizes(link, origin, [reply.digest, reply.payload], expected):
-            return None
-        claim = UploadClaim(link.worker_id, reply.digest, origin, share, upload_format)
-        claim.payload, claim.flag = reply.payload, None if is_finite else NOT_FINITE_FLAG
-        claim.is_tested = is_tested
-        return claim
+        reply = await self.send_task(
+            link, request, WeightGradient, cost, Queue.GRADIENTS, report_late_reply
+        )
+        return create_claim(reply) if reply else None
 
     def check_sizes(
         self, link: WorkerLink, origin: Origin, payloads: Sequence[Buffer], expected: list[int]
@@ -275,6 +282,12 @@ class StageTasks:
         if (sizes := list(map(len, payloads))) != expected:
             self._reject_malformed_reply(link, origin, describe_wrong_sizes(sizes, expected))
         return sizes == expected
+
+    def _compute_test_digest(self, share: Sequence[WorkItem]) -> bytes:
+        """A probe has neither the weights nor, at this time, the results."""
+        if self._is_probe or not (self.test_preparation is None or self.test_preparation.done()):
+            return b""
+        return self.upload_test.compute_test_digest(list_share_digests(share))
 
     def _prepare_sum(self, share: Sequence[WorkItem]) -> list[WorkItem]:
         """Return `share` in the order of its sum: if possible, that of the backward passes."""
@@ -348,8 +361,7 @@ class StageTasks:
         cost = RequestCost(kind, request.get_payload_size(), reply_size, count, int(is_early))
 
         def report_late_reply(reply: Tensors | Results) -> None:
-            has_output = all(Direction.FORWARD in work.results for work in work_items)
-            if not self._is_probe and (has_output or isinstance(request, Forward)):
+            if not self._is_probe:
                 self.on_late_reply(LateReply(self, link, work_items, request, origin, reply))
 
         reply = self.send_task(link, request, Tensors, cost, None, report_late_reply)
@@ -383,10 +395,9 @@ class StageTasks:
             self._decompressed_size += sum(map(len, reply.payloads))
         for index, work in enumerate(work_items):
             measured = reply.payloads[index], reply.magnitudes[index]
-            work.results[direction] = result = Result(
+            work.results[direction] = Result(
                 link.worker_id, reply.digests[index], origin, *measured, limits=request.limits
             )
-            result.word_sums = reply.word_sums[index * WORD_SUMS_SIZE :][:WORD_SUMS_SIZE]
             # An audit takes the operand from where the result is.
             if direction is Direction.FORWARD:
                 work.input = reply.operands[index]

@@ -8,6 +8,7 @@ See journal/shared-uploads.md and journal/replaced-senders.md.
 
 import asyncio
 import contextlib
+import dataclasses
 import math
 import mmap
 import statistics
@@ -58,7 +59,7 @@ class UploadTransfer:
         """The sender's worker ID of each part."""
         self._auditors: list[WorkerLink] = []
         self._has_changed = asyncio.Event()
-        self._is_running = False
+        self._is_running = self._is_complete = False
         self.expects_auditors = False
         """While it is set, the transfer outlasts a failure of `source`."""
         self.has_source_failed = False
@@ -106,21 +107,22 @@ class UploadTransfer:
                 self._requests.popitem()[0].cancel()
         if self._unassigned:
             return False
+        self._is_complete = True
         if await host.run_blocking(compute_digest, self._payload) != claim.digest:
             if all(worker_id == self._source.worker_id for worker_id, _ in self._received):
-                self._add_strike(self._source.worker_id)
+                self._blame_senders({self._source.worker_id})
                 self.has_source_failed = True
             return False
         claim.payload, self._payload, self._received = self._payload, memoryview(b""), []
-        if 0 < start < self._size and not self.has_source_failed:
+        is_stored = claim.is_withheld and self._source.worker_id == claim.worker_id
+        if (is_stored or 0 < start < self._size) and not self.has_source_failed:
             release = self._create_request(self._source, range(self._size, self._size))
             self._source.send_request(release, WeightGradient, RequestCost(RequestKind.TRANSFER))
         return True
 
     async def blame_wrong_parts(self) -> None:
         """Call it after a failure, once another transfer has completed `claim.payload`."""
-        for worker_id in sorted(await self._tasks.host.run_blocking(self._find_wrong_senders)):
-            self._add_strike(worker_id)
+        self._blame_senders(await self._tasks.host.run_blocking(self._find_wrong_senders))
         self._payload, self._received = memoryview(b""), []
 
     def predict_remaining_seconds(self) -> float:
@@ -269,6 +271,10 @@ class UploadTransfer:
         claim = self._claim
         return claim.origin if worker_id == claim.worker_id else claim.reviews[worker_id].origin
 
-    def _add_strike(self, worker_id: int) -> None:
-        origin = self._get_origin(worker_id)
-        self._tasks.pool.strikes.add_strike(worker_id, origin, "malformed", WRONG_DIGEST_DETAIL)
+    def _blame_senders(self, worker_ids: set[int]) -> None:
+        tasks, claim = self._tasks, self._claim
+        for worker_id in sorted(worker_ids):
+            origin = self._get_origin(worker_id)
+            tasks.pool.strikes.add_strike(worker_id, origin, "malformed", WRONG_DIGEST_DETAIL)
+        if self._is_complete and worker_ids == {claim.worker_id}:
+            tasks.on_suspect_upload(tasks, dataclasses.replace(claim, payload=self._payload))

@@ -64,9 +64,10 @@ class Result(Claim):
     """Those of its task."""
     is_gross: bool | None = None
     """None until a result of its worker is refuted."""
-    word_sums: bytes = b""
-    restored_digest: bytes | None = None
-    """That of the payload which `word_sums` restore, if `is_gross` and one word has changed."""
+    is_compared: bool = False
+    """Whether it has been compared with the true result, because it is gross and refuted."""
+    true_payload: Payload | None = None
+    """That of a confirmed repetition, if the reply was late."""
 
 
 @dataclass(eq=False, slots=True)
@@ -79,8 +80,10 @@ class UploadClaim(Claim):
     """Only the first part, until an `UploadTransfer` has succeeded."""
     magnitude: float = 0.0
     """See `detection.uploads.magnitude`."""
-    is_tested: bool = False
-    """That of its request."""
+    has_test_digest: bool = False
+    """Whether the worker has had to test it with the verifier's weights and hand-offs."""
+    is_withheld: bool = False
+    """The worker has found it gross. Its bytes are requested only once it is confirmed."""
     on_equal_review: Callable[[WorkerLink], None] | None = None
 
     def list_supporter_ids(self) -> list[int]:
@@ -164,6 +167,16 @@ def list_operand_digests(work_items: Sequence[WorkItem], *directions: Direction)
     return [
         compute_operand_digest(work.labels, *map(work.get_hand_off_digest, directions))
         for work in work_items
+    ]
+
+
+def list_share_digests(share: Sequence[WorkItem]) -> list[bytes]:
+    """Return the argument of `UploadTest.compute_test_digest`."""
+    operand_digests = list_operand_digests(share, Direction.FORWARD, Direction.BACKWARD)
+    return [
+        digest
+        for work, operand_digest in zip(share, operand_digests, strict=True)
+        for digest in (operand_digest, *(work.results[key].digest for key in Direction))
     ]
 
 

@@ -95,12 +95,14 @@ class WorkerAttempt:
         self.has_upload = True
         return compute_upload(self.executor, self._codecs, keys, request.upload_format)
 
-    def start_upload(self, request: Upload, upload: Buffer, digest: bytes) -> WeightGradient:
+    def start_upload(
+        self, request: Upload, upload: Buffer, digest: bytes, is_withheld: bool
+    ) -> WeightGradient:
         """Return the reply to `request`, and keep any bytes that `FetchUpload` will request."""
-        view = memoryview(upload)
-        if 0 < request.max_size < len(view):
+        view, size = memoryview(upload), 0 if is_withheld else request.max_size
+        if request.max_size and size < len(view):
             self._uploads[request.upload_format.seed] = WeightGradient(view, digest)
-        return WeightGradient(view[: request.max_size], digest)
+        return WeightGradient(view[:size], digest)
 
     def fetch_upload(self, request: FetchUpload, checks_digest: bool) -> WeightGradient:
         upload = self._uploads[request.seed]
@@ -131,15 +133,24 @@ class WorkerAttempt:
         if not isinstance(task, Upload):
             self._operand_digests.update(zip(task.microbatches, task.operand_digests, strict=False))
         for key in filter(self._operand_digests.__contains__, task.microbatches):
-            stage_input, labels = self._forward_operands[key]
-            gradients = [] if isinstance(task, Forward) else [self._output_gradients[key]]
-            digest = compute_operand_digest(labels, *map(compute_digest, [stage_input, *gradients]))
+            digest = self._hash_operands(key, has_backward=not isinstance(task, Forward))
             if digest != self._operand_digests[key]:
                 raise DeviceFaultError(f"the operands of microbatch {key} differ from their digest")
 
     def get_results(self, keys: Sequence[int]) -> tuple[list[bytes], list[bytes]]:
         """Return the outputs and the input gradients."""
         return [self._outputs[key] for key in keys], [self._input_gradients[key] for key in keys]
+
+    def compute_share_digests(self, keys: Sequence[int]) -> Iterator[bytes]:
+        """Yield the argument of `UploadTest.compute_test_digest`."""
+        for key in keys:
+            yield self._hash_operands(key, has_backward=True)
+            yield from map(compute_digest, (self._outputs[key], self._input_gradients[key]))
+
+    def _hash_operands(self, key: int, has_backward: bool) -> bytes:
+        stage_input, labels = self._forward_operands[key]
+        gradients = [self._output_gradients[key]] if has_backward else []
+        return compute_operand_digest(labels, *map(compute_digest, [stage_input, *gradients]))
 
     @contextlib.contextmanager
     def _replace_passes(self, keys: Sequence[int]) -> Iterator[None]:

@@ -5,7 +5,8 @@ second computation shares neither saved tensors nor prepared weights with the fi
 runs between them, so a fault that alters both in the same way alters its known result too.
 See journal/repeated-computation.md.
 
-Any worker does the same for a result that `detection.gross` finds, on the reference back end.
+Any worker does the same for a result that `detection.gross` finds: for a hand-off, on the reference
+back end. It holds back the bytes of such an upload until peers have confirmed its digest.
 """
 
 import itertools
@@ -19,7 +20,6 @@ from stagewise import __version__
 from stagewise.config import CompressionConfig
 from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.uploads import UploadTest
-from stagewise.detection.gross.word_sums import compute_word_sums
 from stagewise.exact.selection import describe_backend
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
@@ -251,7 +251,6 @@ class Engine:
         self, tasks: Sequence[Forward | Backward], results: list[bytes]
     ) -> list[Tensors]:
         keys = [key for task in tasks for key in task.microbatches]
-        word_sums = iter([compute_word_sums(result) for result in results])
         if indices := self._find_gross_results(tasks[0], keys, results):
             task = replace(tasks[0], microbatches=[keys[index] for index in indices])
             digests = [compute_digest(results[index]) for index in indices]
@@ -262,12 +261,7 @@ class Engine:
             self._get_attempt(task.attempt).verify_operands(task)
         remaining = iter(results)
         return [
-            format_results(
-                self.codecs,
-                task,
-                list(itertools.islice(remaining, len(task.microbatches))),
-                b"".join(itertools.islice(word_sums, len(task.microbatches))),
-            )
+            format_results(self.codecs, task, [next(remaining) for _ in task.microbatches])
             for task in tasks
         ]
 
@@ -289,19 +283,23 @@ class Engine:
         attempt = self._load_attempt(request.attempt, is_summing=True)
         upload = attempt.compute_upload(request)
         digest = compute_digest(upload)
-        is_gross = self._is_upload_gross(request, upload)
-        if is_gross or self._strike_count:
-            self._verify_results([request], [digest], is_gross)
+        is_withheld = self._must_withhold_upload(request, upload)
+        if is_withheld or self._strike_count:
+            self._verify_results([request], [digest])
         attempt.verify_operands(request)
-        return attempt.start_upload(request, upload, digest)
+        return attempt.start_upload(request, upload, digest, is_withheld)
 
-    def _is_upload_gross(self, request: Upload, upload: Buffer) -> bool:
-        if not (self._tests_results and request.is_tested):
+    def _must_withhold_upload(self, request: Upload, upload: Buffer) -> bool:
+        """Return whether the verifier's test might find `upload` gross."""
+        if not (self._tests_results and request.max_size):
             return False
         attempt, keys = self._get_attempt(request.attempt), request.microbatches
         test = UploadTest(self.codecs, self._replicas.read_weights(attempt.replica_hash))
         operands, results = attempt.get_operands(keys, has_backward=True), attempt.get_results(keys)
-        return test.is_gross(operands, results, upload, request.upload_format)
+        if test.is_gross(operands, results, upload, request.upload_format):
+            return True
+        test_digest = test.compute_test_digest(attempt.compute_share_digests(keys))
+        return request.test_digest not in (b"", test_digest)
 
     def _verify_results(
         self,
@@ -360,11 +358,15 @@ class Engine:
         is_summing = (is_summed and not repetition.defers_sum) or request.upload_format is not None
         self._load_weights(repetition.executor, request.replica_hash, is_summing, is_second)
         outputs, input_gradients = repetition.run_passes(request.operands, is_summed)
-        if request.upload_format is None:
-            return [*outputs, *input_gradients]
-        upload = repetition.compute_upload(request.upload_format)
-        self._audited_uploads.add_upload(request.attempt, request.upload_format.seed, upload)
-        return [*outputs, *input_gradients, upload.digest]
+        digests, result = [*outputs, *input_gradients], memoryview(repetition.last_result)
+        if request.upload_format is not None:
+            upload = repetition.compute_upload(request.upload_format)
+            self._audited_uploads.add_upload(request.attempt, request.upload_format.seed, upload)
+            digests, result = [*digests, upload.digest], upload.payload
+        if request.byte_selection is None:
+            return digests
+        offset, stride = request.byte_selection
+        return [bytes(result[offset::stride])]
 
     def _create_repetition(self) -> Repetition:
         return Repetition(self._executor.create_sibling(), self.codecs, self.counter)

@@ -24,11 +24,13 @@ class PassDigests(NamedTuple):
 
 
 class Repetition:
-    """Runs each pass once, and keeps nothing but the sum of `summed_count` weight gradients."""
+    """Runs each pass once, and keeps the sum of `summed_count` weight gradients."""
 
     def __init__(self, executor: StageExecutor, codecs: StageCodecs, counter: PassCounter) -> None:
         self.executor = executor
         self.summed_count = 0
+        self.last_result = b""
+        """That of the latest pass."""
         self.defers_sum = False
         """If true, keep the operands instead, and repeat their passes for the upload."""
         self._codecs, self._counter = codecs, counter
@@ -49,6 +51,7 @@ class Repetition:
                 self._counter.pass_count += len(keys)
                 results = compute_input_gradients(executor, codecs, keys, gradients[rows])
                 digests.input_gradients.extend(map(compute_digest, results))
+            self.last_result = results[-1]
             if is_summed:
                 self._counter.pass_count += len(keys)
                 self.summed_count += len(keys)

@@ -54,11 +54,9 @@ def compute_upload(
     return codecs.get_gradient_codec(upload_format.codec).encode(gradient, upload_format.seed)
 
 
-def format_results(
-    codecs: StageCodecs, task: Forward | Backward, results: list[bytes], word_sums: bytes
-) -> Tensors:
+def format_results(codecs: StageCodecs, task: Forward | Backward, results: list[bytes]) -> Tensors:
     if task.result_format == ResultFormat.DIGEST:
         return Tensors(list(map(compute_digest, results)))
     if task.result_format == ResultFormat.RESIDUAL and codecs.residual is not None:
-        return Tensors(codecs.residual.compress(results, task.get_hand_offs()), word_sums)
-    return Tensors(results, word_sums)
+        return Tensors(codecs.residual.compress(results, task.get_hand_offs()))
+    return Tensors(results)

@@ -1,8 +1,9 @@
 """The public test of whether a result is *gross*: zero, constant, unrelated or rescaled. Pure.
 
-A worker applies it to each of its own results, and sends a gross one only if the reference back end
-reproduces it. A gross result that a quorum outvotes therefore comes from a changed program, and
-evicts at once. See journal/one-gross-result-evicts.md.
+A worker applies it to each of its own results. It sends a gross hand-off only if the reference back
+end reproduces it, and the bytes of a gross upload only once peers have confirmed its digest. Any
+other gross result comes from a changed program, and evicts at once, unless `differences` shows a
+local fault. See journal/one-gross-result-evicts.md.
 
 Both sides test the same bytes, but need not round alike. The verifier's thresholds are therefore
 wider by `VERIFIER_TOLERANCE`.

@@ -2,13 +2,14 @@
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
-from stagewise.detection.channels import copy_weight_channels, decode_channels
-from stagewise.detection.gross.limits import Feature, find_excesses, find_unusual_results
+from stagewise.detection.channels import CHUNK_VALUE_COUNT, copy_weight_channels
+from stagewise.detection.gross.limits import Feature, find_excesses
 from stagewise.model.checked_channels import count_hand_off_channels
 from stagewise.model.labels import get_token_ids, mark_counted
 from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME
@@ -16,7 +17,15 @@ from stagewise.model.passes import FlatWeights
 from stagewise.protocol.worker import Operands
 
 MIN_ENERGY = 1e-60
-MIN_RELATIVE_ENERGY = 1e-12
+MIN_RELATIVE_ENERGY = 1e-5
+"""A smaller variation between tokens is lost in the rounding of float32 sums."""
+
+
+class _Rows(NamedTuple):
+    values: np.ndarray
+    """[batch, tokens, channels]"""
+    energies: np.ndarray
+    """[batch, tokens]"""
 
 
 def has_gradient(codecs: StageCodecs, labels: bytes, output_gradient: bytes) -> bool:
@@ -62,58 +71,40 @@ class HandOffTest:
             is_gross |= find_excesses(features, limits, tolerance)
         return np.flatnonzero(is_gross).tolist()
 
-    def is_gross_throughout(
-        self, operands: Operands, result: bytes, limits: bytes | None, tolerance: float
-    ) -> bool:
-        """Return whether one result is gross, in its even tokens and in its odd ones too.
-
-        A bit that flips after the worker's test changes one token.
-        """
-        if not self.find_gross_results(operands, [result], limits, tolerance):
-            return False
-        if not result:
-            return True
-        codec = self._codecs.output if operands.output_gradients is None else self._codecs.hand_off
-        [values] = codec.decode([result]).numpy()
-
-        def is_part_gross(tokens: slice) -> bool:
-            if not (values[tokens].any() and np.isfinite(values[tokens]).all()):
-                return bool(values[tokens].size)
-            if not limits:
-                return False
-            features = self.measure_features(operands, [result], tokens)
-            return bool(find_unusual_results(features, limits, tolerance)[0])
-
-        return all(is_part_gross(slice(start, None, 2)) for start in range(2))
+    def measure_features(self, operands: Operands, results: Sequence[bytes]) -> np.ndarray:
+        """Return [batch, Feature]. No result may be empty."""
+        size, chunks = math.ceil(CHUNK_VALUE_COUNT / self._codecs.hand_off_size), []
+        for rows in (slice(start, start + size) for start in range(0, len(results), size)):
+            gradients = operands.output_gradients and operands.output_gradients[rows]
+            chunk = Operands(operands.inputs[rows], operands.labels[rows], gradients)
+            chunks.append(self._measure_chunk(chunk, results[rows]))
+        return np.concatenate(chunks)
 
     @np.errstate(all="ignore")
-    def measure_features(
-        self, operands: Operands, results: Sequence[bytes], tokens: slice = slice(None)
-    ) -> np.ndarray:
-        """Return [batch, Feature]. No result may be empty."""
+    def _measure_chunk(self, operands: Operands, results: Sequence[bytes]) -> np.ndarray:
         layout, features = self._layout, np.zeros((len(results), len(Feature)))
         if layout.is_first:
             token_ids = decode_tokens(operands.inputs)
-            inputs = self._tables[EMBEDDING_NAME][token_ids].astype(np.float64)
+            inputs = _create_rows(self._tables[EMBEDDING_NAME][token_ids])
         else:
-            inputs = self._decode_channels(operands.inputs)
-            features[:, Feature.INPUT_SIZE] = _compute_median_log_norms(_compute_energies(inputs))
+            inputs = self._decode_rows(operands.inputs)
+            features[:, Feature.INPUT_SIZE] = _compute_log_quartiles(inputs.energies)[0]
         is_loss = layout.is_last and operands.output_gradients is None
         if layout.is_last:
             token_ids = get_token_ids(decode_tokens(operands.labels))
-            references = -self._tables[HEAD_NAME][token_ids].astype(np.float64)
+            references = _create_rows(-self._tables[HEAD_NAME][token_ids])
         elif operands.output_gradients is None:
             references = inputs
         else:
-            references = self._decode_channels(operands.output_gradients)
+            references = self._decode_rows(operands.output_gradients)
         if is_loss:
-            negated_logits = np.vecdot(references, inputs) / np.sqrt(_compute_energies(inputs))
-            references = negated_logits[..., None]
-            outputs = self._codecs.decode_outputs(results).double().numpy()[:, tokens, None]
-            features[:, Feature.SIZE] = np.log(np.abs(outputs).mean((1, 2)) + MIN_ENERGY)
+            inputs = self._select_channels(inputs)
+            negated_logits = np.vecdot(references.values, inputs.values) / np.sqrt(inputs.energies)
+            references = _create_rows(negated_logits[..., None])
+            outputs = _create_rows(self._codecs.decode_outputs(results).double().numpy()[..., None])
+            features[:, Feature.SIZE] = np.log(np.abs(outputs.values).mean((1, 2)) + MIN_ENERGY)
         else:
-            outputs = self._decode_channels(results)[:, tokens]
-        references = references[:, tokens]
+            outputs = self._decode_rows(results)
         features[:, Feature.VARIATION] = _measure_variations(outputs)
         # A faulty device can alter the tables too, so no exemption and no size depends on them.
         if has_tables := layout.is_first or layout.is_last:
@@ -123,16 +114,14 @@ class HandOffTest:
             )
         else:
             features[:, Feature.REFERENCE_VARIATION] = _measure_variations(references)
+        weights = np.ones_like(outputs.energies)
         if not is_loss:
-            energies, reference_energies = map(_compute_energies, (outputs, references))
-            ratios = energies if has_tables else energies / reference_energies
-            features[:, Feature.SIZE] = _compute_median_log_norms(ratios)
+            ratios = outputs.energies if has_tables else outputs.energies / references.energies
+            features[:, [Feature.SIZE, Feature.UPPER_SIZE]] = _compute_log_quartiles(ratios).T
+            outputs = self._select_channels(outputs) if has_tables else outputs
             # No token weighs more than another, even if it has a massive activation.
-            scales = (energies + reference_energies)[..., None] ** -0.5
-            references, outputs = references * scales, outputs * scales
-        references, outputs = map(_center_tokens, (references, outputs))
-        product = np.vecdot(references, outputs)
-        reference_energy, energy = map(_compute_energies, (references, outputs))
+            weights /= outputs.energies + references.energies
+        product, reference_energy, energy = _sum_centered_products(references, outputs, weights)
         features[:, Feature.CORRELATION] = product / np.sqrt(reference_energy * energy)
         if not layout.is_last:
             features[:, Feature.SLOPE] = product / reference_energy
@@ -149,29 +138,48 @@ class HandOffTest:
         is_end = self._layout.is_first or self._layout.is_last
         return is_end or codecs.hand_off.measure_magnitude(operands.inputs[index]) != 0
 
-    def _decode_channels(self, payloads: Sequence[bytes]) -> np.ndarray:
-        return decode_channels(self._codecs.hand_off, payloads, self._channels).astype(np.float64)
+    def _decode_rows(self, payloads: Sequence[bytes]) -> _Rows:
+        return _create_rows(self._codecs.hand_off.decode(payloads).numpy())
+
+    def _select_channels(self, rows: _Rows) -> _Rows:
+        """Return those that the tables have."""
+        return _create_rows(rows.values[..., self._channels])
 
 
-def _compute_energies(rows: np.ndarray) -> np.ndarray:
-    energies: np.ndarray = np.vecdot(rows, rows) + MIN_ENERGY
-    return energies
+def _create_rows(values: np.ndarray) -> _Rows:
+    return _Rows(values, np.vecdot(values, values).astype(np.float64) + MIN_ENERGY)
 
 
-def _compute_median_log_norms(energies: np.ndarray) -> np.ndarray:
-    middle = energies.shape[1] // 2
-    log_norms: np.ndarray = 0.5 * np.log(np.partition(energies, middle)[:, middle])
-    return log_norms
+def _compute_log_quartiles(energies: np.ndarray) -> np.ndarray:
+    """Return [2, batch]: the median and the upper quartile of the tokens' log norms."""
+    indices = [energies.shape[1] // 2, 3 * energies.shape[1] // 4]
+    return np.asarray(0.5 * np.log(np.sort(energies)[:, indices].T))
 
 
-def _center_tokens(rows: np.ndarray) -> np.ndarray:
-    """Return [batch, tokens * channels]."""
-    centered: np.ndarray = rows - rows.sum(1, keepdims=True) / rows.shape[1]
-    return centered.reshape(len(rows), -1)
+def _sum_tokens(rows: _Rows, weights: np.ndarray) -> np.ndarray:
+    """Return [batch, channels]. Its squared norm is the energy of the scaled tokens' mean."""
+    scales = np.sqrt(weights / weights.shape[1]).astype(rows.values.dtype)
+    return np.asarray((scales[:, None] @ rows.values)[:, 0], np.float64)
 
 
-def _measure_variations(rows: np.ndarray) -> np.ndarray:
-    centered, flat = _center_tokens(rows), rows.reshape(len(rows), -1)
-    fractions = np.vecdot(centered, centered) / _compute_energies(flat)
-    variations: np.ndarray = 0.5 * np.log(fractions + MIN_RELATIVE_ENERGY)
-    return variations
+def _center_energies(rows: _Rows, weights: np.ndarray, sums: np.ndarray) -> np.ndarray:
+    energies = np.vecdot(rows.energies, weights)
+    centered = np.maximum(energies - np.vecdot(sums, sums), 0)
+    return np.asarray(centered + MIN_RELATIVE_ENERGY * energies)
+
+
+def _sum_centered_products(left: _Rows, right: _Rows, weights: np.ndarray) -> list[np.ndarray]:
+    """Return the product and both energies, without the mean token. No operand is copied."""
+    left_sums, right_sums = _sum_tokens(left, weights), _sum_tokens(right, weights)
+    products = np.vecdot(np.vecdot(left.values, right.values), weights)
+    return [
+        products - np.vecdot(left_sums, right_sums),
+        _center_energies(left, weights, left_sums),
+        _center_energies(right, weights, right_sums),
+    ]
+
+
+def _measure_variations(rows: _Rows) -> np.ndarray:
+    weights = np.ones_like(rows.energies)
+    energies = _center_energies(rows, weights, _sum_tokens(rows, weights))
+    return np.asarray(0.5 * np.log(energies / rows.energies.sum(1)))

@@ -1,8 +1,8 @@
 """The range of each feature of a usual hand-off, which a verifier sends with its tasks."""
 
-from collections import deque
 from enum import IntEnum
 
+import msgspec
 import numpy as np
 
 
@@ -18,16 +18,18 @@ class Feature(IntEnum):
     """With the reference: the operand, or the rows of the embedding or the head."""
     SLOPE = 3
     """The regression coefficient on the reference, or 0 at the last stage."""
-    INPUT_SIZE = 4
+    UPPER_SIZE = 4
+    """Like `SIZE`, with the upper quartile in place of the median. For losses, 0."""
+    INPUT_SIZE = 5
     """The median log norm of the forward input's tokens, or 0 at the first stage."""
-    REFERENCE_VARIATION = 5
+    REFERENCE_VARIATION = 6
     """Like `VARIATION`. At an end stage, the log of the fraction of IDs that follow another ID."""
 
 
 RESULT_COLUMNS, OPERAND_COLUMNS = slice(Feature.INPUT_SIZE), slice(Feature.INPUT_SIZE, None)
 LIMIT_TYPE = np.dtype("<f2")
-LOWER_MARGINS = np.array([1.5, 1.5, np.inf, 0.4, 0.3, 0.3])
-UPPER_MARGINS = np.array([0.4, np.inf, np.inf, 0.4, 0.3, 0.3])
+LOWER_MARGINS = np.array([1.5, 1.5, np.inf, 0.4, np.inf, 0.3, 0.3])
+UPPER_MARGINS = np.array([0.4, np.inf, np.inf, 0.4, 0.4, 0.3, 0.3])
 """Beyond the extremes of the samples. Doubling a result adds 0.69 to its `SIZE`, and padding
 lowers it."""
 MIN_CORRELATION, CORRELATION_FRACTION = 0.1, 0.4
@@ -56,40 +58,31 @@ def find_excesses(features: np.ndarray, limits: bytes, tolerance: float) -> np.n
 
     Unusual operands exempt a row, so that a neighbour's corruption causes few repetitions.
     """
-    has_usual_operands = (
-        _measure_distances(features, limits)[:, OPERAND_COLUMNS] <= -tolerance
-    ).all(1)
-    is_excess: np.ndarray = has_usual_operands & find_unusual_results(features, limits, tolerance)
-    return is_excess
-
-
-def find_unusual_results(features: np.ndarray, limits: bytes, tolerance: float) -> np.ndarray:
-    is_within = _measure_distances(features, limits)[:, RESULT_COLUMNS] <= tolerance
-    return np.asarray(~is_within.all(1))
-
-
-def _measure_distances(features: np.ndarray, limits: bytes) -> np.ndarray:
     lower, upper = np.frombuffer(limits, LIMIT_TYPE).astype(np.float64).reshape(2, -1)
-    return np.asarray(np.maximum(lower - features, features - upper))
+    distances = np.maximum(lower - features, features - upper)
+    has_usual_operands = (distances[:, OPERAND_COLUMNS] <= -tolerance).all(1)
+    return np.asarray(has_usual_operands & ~(distances[:, RESULT_COLUMNS] <= tolerance).all(1))
 
 
-class FeatureSamples:
-    """The features of a stage's latest verified results in one direction. Not stored."""
+class FeatureSamples(msgspec.Struct):
+    """The features of a stage's latest verified results in one direction."""
 
-    def __init__(self) -> None:
-        self._rows = deque[np.ndarray](maxlen=MAX_SAMPLE_COUNT)
-        self._attempt_number = 0
+    rows: np.ndarray = msgspec.field(
+        default_factory=lambda: np.zeros((0, len(Feature)), np.float32)
+    )
+    attempt_number: int = 0
+    """That of the newest row."""
 
     def add_samples(self, features: np.ndarray, attempt_number: int) -> None:
-        self._rows.extend(features[np.isfinite(features).all(1)])
-        self._attempt_number = max(self._attempt_number, attempt_number)
+        rows = np.concatenate([self.rows, features], dtype=np.float32)
+        self.rows = rows[np.isfinite(rows).all(1)][-MAX_SAMPLE_COUNT:]
+        self.attempt_number = max(self.attempt_number, attempt_number)
 
     def compute_limits(self, attempt_number: int) -> bytes:
         """Return no bytes if there are too few recent samples."""
-        is_outdated = attempt_number > self._attempt_number + MAX_AGE_ATTEMPTS
-        if is_outdated or len(self._rows) < MIN_SAMPLE_COUNT:
+        rows, is_outdated = self.rows, attempt_number > self.attempt_number + MAX_AGE_ATTEMPTS
+        if is_outdated or len(rows) < MIN_SAMPLE_COUNT:
             return b""
-        rows = np.array(self._rows)
         spreads = SPREAD_MULTIPLE * rows.std(0)
         spreads[OPERAND_COLUMNS] = 0
         lower = rows.min(0) - np.maximum(LOWER_MARGINS, spreads)

@@ -1,7 +1,7 @@
 """Tests whether an upload is gross, with the checksum on public channels."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from stagewise.codecs.floats import FLOAT_TYPES
 from stagewise.codecs.stage import StageCodecs
@@ -9,10 +9,15 @@ from stagewise.detection.gross.hand_offs import has_gradient
 from stagewise.detection.uploads.checksum import UploadChecksum, list_checkable_codecs
 from stagewise.model.passes import FlatWeights
 from stagewise.protocol.parts import Buffer
-from stagewise.protocol.worker import Operands, UploadFormat
+from stagewise.protocol.worker import Operands, UploadFormat, compute_digest
 
 PUBLIC_SEED = 0
 MAX_SLOPE_DEVIATION, MAX_RELATIVE_RESIDUAL = 0.45, 0.7
+
+
+class _PublicChecksum(UploadChecksum):
+    def compute_weight_digests(self) -> list[bytes]:
+        return [compute_digest(item.ravel("K").view("u1").data) for item in self._weights.values()]
 
 
 class UploadTest:
@@ -20,9 +25,18 @@ class UploadTest:
 
     def __init__(self, codecs: StageCodecs, weights: FlatWeights | None) -> None:
         """Without `weights` or hand-offs, it finds only uploads that are zero or not finite."""
-        self._codecs, self._checksum = codecs, None
+        self._codecs, self._checksum, self._weight_digests = codecs, None, []
         if weights is not None and not (codecs.layout.is_first and codecs.layout.is_last):
-            self._checksum = UploadChecksum(codecs, weights, PUBLIC_SEED)
+            self._checksum = _PublicChecksum(codecs, weights, PUBLIC_SEED)
+            self._weight_digests = self._checksum.compute_weight_digests()
+
+    def compute_test_digest(self, share_digests: Iterable[bytes]) -> bytes:
+        """Return the hash of all that `is_gross` reads, apart from the upload.
+
+        `share_digests` has three for each microbatch: those of its operands, its output and its
+        input gradient.
+        """
+        return compute_digest(b"".join([*self._weight_digests, *share_digests]))
 
     def is_gross(
         self,
@@ -34,8 +48,7 @@ class UploadTest:
     ) -> bool:
         """`results` are the outputs and the input gradients that the same worker has computed.
 
-        A fit without a signal is gross only at a `tolerance` of 0: the worker's weights may be
-        what has changed.
+        A fit without a signal is gross unless `tolerance` is positive.
         """
         codecs, gradients = self._codecs, operands.output_gradients or []
         codec = codecs.get_gradient_codec(upload_format.codec)
@@ -62,5 +75,5 @@ class UploadTest:
             fit.relative_residual - MAX_RELATIVE_RESIDUAL,
         )
         if not all(map(math.isfinite, excesses)):
-            return not tolerance
+            return tolerance <= 0
         return max(excesses) > tolerance

@@ -8,7 +8,11 @@ from collections.abc import Sequence
 from stagewise.verifier.attempt.inspection import Inspection
 from stagewise.verifier.audits.audit import start_audit
 from stagewise.verifier.audits.auditors import Auditors
-from stagewise.verifier.audits.gross_results import sample_features
+from stagewise.verifier.audits.gross_results import (
+    examine_upload,
+    is_withholding_justified,
+    sample_features,
+)
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.upload_transfer import UploadTransfer, is_repetition_faster
 from stagewise.verifier.work_items import UploadClaim
@@ -41,6 +45,7 @@ class ShareCheck:
             or tasks.has_excluded_work(upload.share)
             or any(len(work.worker_ids) > 1 or work.may_have_late_reply for work in upload.share)
             or inspection.inspector.needs_loss_audits()
+            or upload.is_withheld
         )
         self._auditor_count = auditors.count_routine_auditors() if is_sampled else 0
         self._first_audit = start_audit(auditors, upload.share, self._auditor_count, upload)
@@ -51,6 +56,10 @@ class ShareCheck:
             self._inspection.record_upload_flag(upload)
             await self._first_audit
             return self._decide_verdict()
+        if upload.is_withheld:
+            await self._first_audit
+            if not upload.is_confirmed:
+                return self._decide_verdict()
         transfer = UploadTransfer(self._tasks, self.link, upload)
         transfer.expects_auditors = True
         upload.on_equal_review = functools.partial(self._add_sender, transfer)
@@ -64,11 +73,15 @@ class ShareCheck:
         finally:
             upload.on_equal_review = None
             fetch.cancel()
+        if not upload.is_confirmed:
+            examine_upload(self._tasks, upload)
         if self._has_payload:
             is_repeated = upload.is_audited and bool(upload.is_confirmed and upload.reviews)
             await self._inspection.inspect_upload(upload, is_repeated)
             if upload.is_confirmed and all(work.is_confirmed for work in upload.share):
                 await sample_features(self._tasks, upload.share)
+                if upload.is_withheld and not await is_withholding_justified(self._tasks, upload):
+                    self._tasks.pool.add_failure(upload.worker_id)  # The transfer began late.
         if upload.flag is None:
             return self._decide_verdict()
         self._auditor_count = self._auditors.count_routine_auditors()

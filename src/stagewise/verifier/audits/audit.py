@@ -14,7 +14,7 @@ from stagewise.detection.votes import Vote
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.audits.auditors import Auditors, Need
 from stagewise.verifier.audits.balancer import MovableReview
-from stagewise.verifier.audits.gross_results import evict_claimant, examine_upload, is_result_gross
+from stagewise.verifier.audits.gross_results import evict_if_forged, examine_upload, is_result_gross
 from stagewise.verifier.audits.requests import ReviewRequest
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.tasks import StageTasks
@@ -97,6 +97,9 @@ class _Audit:
         finally:
             for request in self._requests:
                 request.cancel()
+        upload = self._upload
+        if upload and not upload.is_confirmed and self._auditors.is_outvoted(upload.worker_id):
+            examine_upload(tasks, upload, can_fetch=True)
         await self._examine_results()
 
     def _list_unexamined_results(self) -> list[tuple[WorkItem, Direction]]:
@@ -108,24 +111,25 @@ class _Audit:
             (work, direction)
             for work in self._work_items
             for direction, result in work.results.items()
-            if result.is_gross is None
-            and (result.refutation or (result in self._open and auditors.is_rejected(result)))
+            if self._needs_examination(result)
             and not auditors.tasks.pool.detector.is_evicted(result.worker_id)
         ]
+
+    def _needs_examination(self, result: Result) -> bool:
+        if result.is_gross is not None:
+            return result.is_gross and bool(result.refutation) and not result.is_compared
+        is_rejected = result in self._open and self._auditors.is_rejected(result)
+        return bool(result.refutation) or is_rejected
 
     async def _examine_results(self) -> None:
         tasks = self._auditors.tasks
         while unexamined := self._list_unexamined_results():
             work, direction = unexamined[0]
-            result = work.results[direction]
-            result.is_gross = await is_result_gross(tasks, work, direction)
-            self._evict_if_gross(result)
-
-    def _evict_if_gross(self, claim: Claim) -> None:
-        if claim.refutation and isinstance(claim, UploadClaim):
-            examine_upload(self._auditors.tasks, claim)
-        elif claim.refutation and isinstance(claim, Result) and claim.is_gross:
-            evict_claimant(self._auditors.tasks, claim)
+            if (result := work.results[direction]).is_gross is None:
+                result.is_gross = await is_result_gross(tasks, work, direction)
+            else:
+                result.is_compared = True
+                await evict_if_forged(tasks, work, direction)
 
     def _advance_votes(self) -> bool:
         """Request the missing reviews. Return whether a claim got its verdict instead."""
@@ -147,7 +151,6 @@ class _Audit:
                 return False
         for claim, vote in votes.items():
             auditors.conclude_vote(claim, self._close_claim(claim), vote)
-            self._evict_if_gross(claim)
         return True
 
     def _is_refuted_only_by_claimant(self, claim: Claim) -> bool:

@@ -1,35 +1,42 @@
-"""Evicts a worker whose outvoted result is gross. See `detection.gross`."""
+"""Evicts a worker that has sent a wrong result that is gross. See `detection.gross`."""
 
 import asyncio
 import contextlib
 import dataclasses
-import statistics
 from collections.abc import Sequence
 
+import numpy as np
+import torch
+
 from stagewise.detection.gross import VERIFIER_TOLERANCE
+from stagewise.detection.gross.differences import has_widespread_changes, has_widespread_errors
 from stagewise.detection.gross.hand_offs import HandOffTest
-from stagewise.detection.gross.limits import create_untrained_limits
+from stagewise.detection.gross.limits import FeatureSamples, create_untrained_limits
 from stagewise.detection.gross.uploads import UploadTest
-from stagewise.detection.gross.word_sums import restore_payload
 from stagewise.protocol.payloads import get_content
 from stagewise.protocol.trusted import Direction
-from stagewise.protocol.worker import EMPTY_DIGEST, Operands, compute_digest
+from stagewise.protocol.worker import Operands, compute_digest
 from stagewise.relay.store import RelayError
+from stagewise.verifier.audits.true_results import fetch_true_hand_off, fetch_upload_samples
 from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.upload_transfer import UploadTransfer
-from stagewise.verifier.work_items import Claim, Result, UploadClaim, WorkItem, collect_operands
+from stagewise.verifier.work_items import Claim, UploadClaim, WorkItem, collect_operands
 
 MAX_INLINE_COPY_PARAMETERS = 2**20
 SAMPLES_PER_ATTEMPT = 8
+UPLOAD_SAMPLE_SIZE = 1024
+ZERO_PREFIX_SIZE = 16
+"""In every codec, an upload of zeros starts with this many zero bytes."""
 
 
 def prepare_tests(tasks: StageTasks, replica: Replica) -> None:
     """Give `tasks` the limits of its attempt, and the parts of `replica` that the tests need."""
     layout, number = tasks.codecs.layout, tasks.attempt.number
     is_untrained = layout.model.checkpoint is None and replica.version == 0
-    for direction, samples in tasks.pool.feature_samples.items():
-        tasks.limits[direction] = samples.compute_limits(number)
+    tasks.on_suspect_upload = examine_upload
+    for direction in Direction:
+        tasks.limits[direction] = _get_samples(tasks, direction).compute_limits(number)
         if is_untrained and not (layout.is_last or tasks.limits[direction]):
             tasks.limits[direction] = create_untrained_limits()
 
@@ -55,7 +62,7 @@ async def sample_features(tasks: StageTasks, share: Sequence[WorkItem]) -> None:
         features = await tasks.hand_off_host.run_blocking(
             tasks.hand_off_test.measure_features, operands, results
         )
-        tasks.pool.feature_samples[direction].add_samples(features, tasks.attempt.number)
+        _get_samples(tasks, direction).add_samples(features, tasks.attempt.number)
 
 
 async def is_result_gross(
@@ -68,64 +75,102 @@ async def is_result_gross(
     await tasks.wait_for_tests()
     with contextlib.suppress(RelayError):
         operands, [payload] = await _fetch_payloads(tasks, [work], direction)
-        arguments, test = (operands, payload, result.limits, tolerance), tasks.hand_off_test
-        if not tolerance:  # This is the worker's own test.
-            find_results = test.find_gross_results
-            return bool(
-                await tasks.hand_off_host.run_blocking(
-                    find_results, operands, [payload], result.limits
-                )
-            )
-        if await tasks.hand_off_host.run_blocking(test.is_gross_throughout, *arguments):
-            result.restored_digest = await tasks.hand_off_host.run_blocking(
-                _compute_restored_digest, payload, result.word_sums
-            )
-            return True
+        arguments = operands, [payload], result.limits, tolerance
+        find_results = tasks.hand_off_test.find_gross_results
+        return bool(await tasks.hand_off_host.run_blocking(find_results, *arguments))
     return False
 
 
-def examine_upload(tasks: StageTasks, upload: UploadClaim) -> None:
-    """Fetch the rest of an outvoted upload, and test it. No step waits for that."""
-    if not upload.is_tested:
-        return
-    if upload.digest == EMPTY_DIGEST:
-        evict_claimant(tasks, upload)
-    elif upload.payload:  # The attempt releases the payload of the original.
-        tasks.start_background(_examine_upload(tasks, dataclasses.replace(upload)))
+async def evict_if_forged(tasks: StageTasks, work: WorkItem, direction: Direction) -> None:
+    """The result must be gross, and have a `refutation`. A local or small error does not evict."""
+    result = work.results[direction]
+    codec = tasks.codecs.output if direction is Direction.FORWARD else tasks.codecs.hand_off
+
+    def is_forged(payload: bytes, true_payload: bytes | None) -> bool:
+        [values] = codec.decode([payload]).numpy()
+        if true_payload is None:
+            return has_widespread_errors(values, None)
+        return has_widespread_errors(values, codec.decode([true_payload]).numpy()[0])
+
+    with contextlib.suppress(RelayError):
+        payloads = await tasks.payloads.resolve_references([result.payload, result.true_payload])
+        payload, true_payload = (item and get_content(item) for item in payloads)
+        run_blocking = tasks.hand_off_host.run_blocking
+        if payload and not await run_blocking(is_forged, payload, None):
+            true_payload = true_payload or await fetch_true_hand_off(tasks, work, direction)
+            if not await run_blocking(is_forged, payload, true_payload):
+                return
+        detail = f"{result.refutation}; the released program withholds a result that far off"
+        evict_claimant(tasks, result, detail)
 
 
-def evict_claimant(tasks: StageTasks, claim: Claim) -> None:
-    """`claim` must be gross, and have a `refutation`. One changed word is a fault of memory."""
-    true_digest = statistics.mode(review.digest for review in claim.reviews.values())
-    if isinstance(claim, Result) and claim.restored_digest == true_digest:
-        return
-    detail = f"{claim.refutation}; the released program withholds a result that far off"
+def examine_upload(tasks: StageTasks, upload: UploadClaim, can_fetch: bool = False) -> None:
+    """Evict the claimant if it has not withheld a gross upload. That needs no vote.
+
+    No step waits for it. With `can_fetch`, the missing bytes are requested.
+    """
+    if upload.payload and not upload.is_withheld:
+        copy = dataclasses.replace(upload)  # The attempt releases the payload of the original.
+        tasks.start_background(_examine_upload(tasks, copy, can_fetch))
+
+
+async def is_withholding_justified(tasks: StageTasks, upload: UploadClaim) -> bool:
+    """`upload` must have its whole payload, and be confirmed with its hand-offs."""
+    return not upload.has_test_digest or await _is_upload_gross(tasks, upload, -VERIFIER_TOLERANCE)
+
+
+def evict_claimant(tasks: StageTasks, claim: Claim, detail: str) -> None:
     tasks.pool.strikes.add_strike(claim.worker_id, claim.origin, "gross", detail, is_final=True)
 
 
-def _compute_restored_digest(payload: bytes, word_sums: bytes) -> bytes | None:
-    restored = restore_payload(payload, word_sums)
-    return None if restored is None else compute_digest(restored)
+def _get_samples(tasks: StageTasks, direction: Direction) -> FeatureSamples:
+    return tasks.pool.detector.state.feature_samples.setdefault(direction, FeatureSamples())
 
 
-async def _examine_upload(tasks: StageTasks, upload: UploadClaim) -> None:
-    share, link = upload.share, tasks.pool.links.get(upload.worker_id)
-    try:
-        _, outputs = await _fetch_payloads(tasks, share, Direction.FORWARD)
-        operands, input_gradients = await _fetch_payloads(tasks, share, Direction.BACKWARD)
-    except RelayError:
+async def _examine_upload(tasks: StageTasks, upload: UploadClaim, can_fetch: bool) -> None:
+    if tasks.pool.detector.is_evicted(upload.worker_id):
         return
-    size = tasks.codecs.get_gradient_codec(upload.upload_format.codec).payload_size
-    if len(upload.payload) < size and not (
-        link and await UploadTransfer(tasks, link, upload).fetch_payload()
-    ):
-        return
-    if await tasks.host.run_blocking(compute_digest, upload.payload) != upload.digest:
-        return  # The worker has tested other bytes. One flipped bit can change every scale.
-    await tasks.wait_for_tests()
+    with contextlib.suppress(RelayError):
+        is_complete = await _complete_payload(tasks, upload, can_fetch)
+        if not (is_complete and await _is_upload_gross(tasks, upload, VERIFIER_TOLERANCE)):
+            return
+        is_tested = await tasks.host.run_blocking(compute_digest, upload.payload) == upload.digest
+        if is_tested or await _is_upload_replaced(tasks, upload):
+            detail = "its weight gradient did not fit its hand-offs"
+            evict_claimant(tasks, upload, f"{detail}; the released program withholds such a result")
+
+
+async def _complete_payload(tasks: StageTasks, upload: UploadClaim, can_fetch: bool) -> bool:
+    """An upload of zeros is known from its digest."""
+    codec = tasks.codecs.get_gradient_codec(upload.upload_format.codec)
+    if len(upload.payload) == codec.payload_size:
+        return True
+    if not any(upload.payload[:ZERO_PREFIX_SIZE]):
+        zeros = torch.from_numpy(np.zeros(tasks.codecs.layout.parameter_count, np.float32))
+        payload = await tasks.host.run_blocking(codec.encode, zeros, upload.upload_format.seed)
+        if await tasks.host.run_blocking(compute_digest, payload) == upload.digest:
+            upload.payload = memoryview(payload)
+            return True
+    link = tasks.pool.links.get(upload.worker_id)
+    return bool(can_fetch and link and await UploadTransfer(tasks, link, upload).fetch_payload())
+
+
+async def _is_upload_gross(tasks: StageTasks, upload: UploadClaim, tolerance: float) -> bool:
+    _, outputs = await _fetch_payloads(tasks, upload.share, Direction.FORWARD)
+    operands, input_gradients = await _fetch_payloads(tasks, upload.share, Direction.BACKWARD)
+    test = tasks.upload_test if upload.has_test_digest else UploadTest(tasks.codecs, None)
     arguments = operands, (outputs, input_gradients), upload.payload, upload.upload_format
-    if await tasks.host.run_blocking(tasks.upload_test.is_gross, *arguments, VERIFIER_TOLERANCE):
-        evict_claimant(tasks, upload)
+    return await tasks.host.run_blocking(test.is_gross, *arguments, tolerance)
+
+
+async def _is_upload_replaced(tasks: StageTasks, upload: UploadClaim) -> bool:
+    """The bytes contradict their digest. One flipped bit does too, and can change every scale."""
+    stride = len(upload.payload) // UPLOAD_SAMPLE_SIZE | 1  # An odd one visits each byte of a word.
+    offset = tasks.host.random.randrange(stride)
+    sample, offsets = bytes(upload.payload[offset::stride]), range(len(upload.payload))
+    true_samples = await fetch_upload_samples(tasks, upload, offsets[offset::stride])
+    opponent_count = sum(has_widespread_changes(sample, item) for item in true_samples)
+    return 2 * opponent_count > len(true_samples)
 
 
 async def _fetch_payloads(

@@ -24,8 +24,9 @@ async def audit_late_reply(late: LateReply) -> None:
     disputed, unknown = [], []
     for original, work in zip(originals, copies, strict=True):
         if direction is Direction.BACKWARD:  # A review of it repeats the forward pass too.
-            output = original.results[Direction.FORWARD]
-            placeholder = Result(NO_CLAIMANT_ID, b"", output.origin, reviews=dict(output.reviews))
+            output = original.results.get(Direction.FORWARD)  # An early pass can precede it.
+            reviews = dict(output.reviews if output else {})
+            placeholder = Result(NO_CLAIMANT_ID, b"", late.origin, reviews=reviews)
             work.results[Direction.FORWARD] = placeholder
         result, reference = work.results[direction], original.results.get(direction)
         if reference is None or not reference.is_confirmed:
@@ -33,9 +34,11 @@ async def audit_late_reply(late: LateReply) -> None:
         elif reference.digest != result.digest:
             own_review = Review(reference.digest, reference.origin)
             result.reviews = reference.reviews | {reference.worker_id: own_review}
+            result.true_payload = reference.payload
             disputed.append(work)
         else:
             result.is_confirmed = True
+    disputed.sort(key=lambda work: work not in gross)
     unknown.sort(key=lambda work: work not in gross)
     await run_separate_audit(tasks, disputed or unknown[:1], None, 1)
     detector = tasks.pool.detector
