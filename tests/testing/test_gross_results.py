@@ -1,5 +1,7 @@
 """One gross result evicts an attacker, and no worker that runs the honest program."""
 
+import random
+
 import numpy as np
 import pytest
 
@@ -9,6 +11,7 @@ from stagewise.adversaries.specification import parse_attack_spec
 from stagewise.detection import worker_states
 from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.limits import FeatureSamples
+from stagewise.detection.gross.uploads import UploadTest
 from stagewise.detection.state import decode_state
 from stagewise.detection.worker_states import BACKOFF_FACTOR
 from stagewise.model.checked_channels import HAND_OFF_CHANNEL_COUNT
@@ -16,6 +19,7 @@ from stagewise.protocol.worker import Backward, Forward, LinkSample, Tensors
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.tasks import StageTasks
+from stagewise.worker.engine import Engine
 from stagewise.worker.uploads import read_upload_part
 from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
 from tests.worker.test_gross_results import create_unreachable_limits
@@ -112,6 +116,69 @@ def test_p9_bit_that_flips_in_an_unusual_result_gives_one_strike(monkeypatch, ke
         assert flip_one_bit(harness, keys) == (1, {})
 
 
+class ChangedWords:
+    """Replaces 7 words of one payload, after the worker's test."""
+
+    reviewer, tests_results, sends_true_digests = "honest", True, True
+
+    def __init__(self):
+        self.generator, self.has_failed = random.Random(0), False
+
+    def change_words(self, payloads, context):
+        if self.has_failed or not payloads[0]:
+            return payloads
+        self.has_failed, words = True, np.frombuffer(payloads[0], np.uint8).copy()
+        for start in [0, *self.generator.sample(range(0, len(words) - 4, 4), 6)]:
+            words[start : start + 4] = 0x7F
+        return [words.tobytes(), *payloads[1:]]
+
+
+class ChangedOutputWords(ChangedWords):
+    edit_activation = edit_loss = ChangedWords.change_words
+
+
+class ChangedUploadWords(ChangedWords):
+    edit_weight_gradient = ChangedWords.change_words
+
+
+@pytest.mark.parametrize(
+    "fault",
+    ["ChangedOutputWords,stage=1", "ChangedOutputWords,stage=2", "ChangedUploadWords,stage=1"],
+)
+def test_p9_several_words_that_change_in_an_unusual_result_give_one_strike(monkeypatch, fault):
+    with create_harness(*FOUR_WORKERS, "training.microbatch_count=8") as harness:
+        harness.run_steps(2)
+        limits = create_unreachable_limits()
+        monkeypatch.setattr(FeatureSamples, "compute_limits", lambda *_: limits)
+        spec = parse_attack_spec(f"{__name__}:{fault}")
+        harness.cluster.list_workers(spec.stage)[0].start_attack(spec, {})
+        harness.run_steps(5)
+    assert (max(harness.totals.strike_counts), harness.totals.state.evictions) == (1, {})
+
+
+def test_p9_gross_uploads_are_committed_and_one_error_in_them_gives_one_strike(monkeypatch):
+    """Every upload is gross, and the repetition of one worker has the same error."""
+    monkeypatch.setattr(UploadTest, "is_gross", lambda *_: True)
+    with create_harness(*FOUR_WORKERS, "training.microbatch_count=8") as harness:
+        harness.run_steps(2)
+        state = decode_state(harness.cluster.read_blob(harness.totals.state.detectors[1]))
+        assert not state.records
+        keys = "target=weight_gradient,tests_results=true"
+        assert flip_one_bit(harness, f"{keys},stage=1") == (1, {})
+
+
+def test_upload_that_is_withheld_without_cause_gives_a_failure(monkeypatch):
+    with create_harness(*FOUR_WORKERS, "training.microbatch_count=8") as harness:
+        attacker = harness.cluster.list_workers(1)[0].attacker
+        monkeypatch.setattr(
+            Engine, "_must_withhold_upload", lambda engine, *_: engine._attacker is attacker
+        )
+        harness.run_steps(3)
+        state = decode_state(harness.cluster.read_blob(harness.totals.state.detectors[1]))
+    [record] = state.records.values()
+    assert record.backoff_length and not record.strike_attempts
+
+
 def test_p9_bit_that_flips_in_the_losses_of_alternating_data_gives_one_strike(tmp_path):
     """The losses of the separators are below the limits, which are those of all tokens."""
     tokens = np.random.default_rng(0).integers(ord("0"), ord("9") + 1, size=200_000)
@@ -166,6 +233,30 @@ def test_p4_activation_that_is_scaled_in_later_channels_evicts():
     overrides = *FOUR_WORKERS, "model.hidden_size=256", "training.microbatch_count=8"
     attack = f"{__name__}:ScaledLaterChannels,stage=1"
     assert_final_strike(run_attacks([attack], *overrides, start_step=2, attempt_limit=4))
+
+
+class ScaledTokens:
+    reviewer, max_strike_count = "honest", 1
+
+    def corrupt_input_gradient(self, gradient, context):
+        gradient[:, : gradient.shape[1] // 2 - 1] *= 100
+        return gradient
+
+
+def test_p4_gradient_that_is_scaled_in_under_half_of_its_tokens_evicts():
+    attack = f"{__name__}:ScaledTokens,stage=2"
+    assert_final_strike(run_attacks([attack], *FOUR_WORKERS, start_step=6, attempt_limit=8))
+
+
+def test_p4_gross_result_evicts_directly_after_a_restart_of_the_verifiers():
+    with create_harness(*FOUR_WORKERS, "training.microbatch_count=8") as harness:
+        harness.run_steps(3)
+        for machine in harness.cluster.verifiers:
+            machine.kill_process()
+            machine.schedule_start(0.5)
+        spec = parse_attack_spec(f"noise,target=activation,stage=1,{ONE_TRY}")
+        harness.cluster.list_workers(1)[0].start_attack(spec, {})
+        assert_final_strike(run_case(harness, Case("", (), 8)))
 
 
 def test_p9_quiet_error_gives_one_strike():

@@ -21,7 +21,6 @@ def mark_open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@mark_open_bug("the verifier believes each `old_weights` error")
 def test_repeated_old_weights_error_gets_few_full_downloads(monkeypatch):
     execute_batch, requests = Session._execute_batch, []
 

@@ -4,7 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from stagewise.config import CompressionConfig
 from stagewise.detection.gross.limits import OPERAND_COLUMNS, Feature, encode_limits
+from stagewise.detection.gross.uploads import UploadTest
+from stagewise.model.executor import StageExecutor
+from stagewise.model.layout import create_layout
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import (
     FetchUpload,
@@ -12,8 +16,9 @@ from stagewise.protocol.worker import (
     compute_digest,
     compute_operand_digest,
 )
-from stagewise.testing.fault_trials import FaultTrials
-from stagewise.testing.requests import execute_requests
+from stagewise.testing.fault_trials import MODEL, FaultTrials
+from stagewise.testing.requests import RequestSource, execute_requests, list_digests
+from stagewise.worker.engine import Engine
 from stagewise.worker.errors import DeviceFaultError
 from stagewise.worker.uploads import AuditedUploads
 from tests.adversaries.workers import Worker
@@ -53,6 +58,25 @@ def test_unusual_result_is_sent_after_its_repetition(stage_index):
         replies.append(execute_requests(worker.engine, tasks))
         pass_counts.append(worker.engine.counter.pass_count)
     assert replies[0] == replies[1] and pass_counts[0] < pass_counts[1]
+
+
+@pytest.mark.parametrize("changed_part", [None, "weights", "results"])
+def test_upload_is_withheld_unless_the_verifier_tests_the_same_bytes(changed_part):
+    layout = create_layout(MODEL, 0)
+    source = RequestSource(layout, CompressionConfig())
+    engine, share = (
+        Engine(layout, CompressionConfig(), StageExecutor(layout)),
+        source.create_share(1),
+    )
+    *passes, upload = share.create_tasks()
+    digests = list_digests(execute_requests(engine, [source.create_download(), *passes]))
+    hand_offs = *share.operands.inputs, *share.operands.output_gradients
+    digests.insert(0, compute_operand_digest(b"", *map(compute_digest, hand_offs)))
+    if changed_part == "results":
+        digests[1] = compute_digest(b"another output")
+    test = UploadTest(source.codecs, source.get_weights() + (changed_part == "weights"))
+    [reply] = engine.execute_batch([replace(upload, test_digest=test.compute_test_digest(digests))])
+    assert bool(reply.payload) == (changed_part is None)
 
 
 def test_p9_unusual_result_of_a_wrong_kernel_is_withheld():

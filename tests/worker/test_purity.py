@@ -15,6 +15,7 @@ from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import (
     EMPTY_DIGEST,
     AddGradient,
+    FetchUpload,
     ResultFormat,
     StrikeNotice,
     compute_digest,
@@ -79,7 +80,10 @@ def test_results_do_not_depend_on_earlier_requests(seed):
         sums = [AddGradient(share.attempt, some_keys, is_first) for is_first in (False, True)]
         sums.append(share.create_upload(some_keys))
         execute_requests(engine, generator.sample(sums, generator.randrange(2)))
-    [upload] = engine.execute_batch([share.create_upload(upload_keys)])
+    [upload] = engine.execute_batch([request := share.create_upload(upload_keys)])
+    if not upload.payload:  # Random operands can make it gross.
+        fetch = FetchUpload(share.attempt, share.upload_format.seed, 0, request.max_size)
+        [upload] = engine.execute_batch([fetch])
     for worker in (auditor, engine):
         audits = share.create_audits(upload_keys[:1], upload_keys[1:], [])
         assert list_digests(execute_requests(worker, audits))[-1] == compute_digest(upload.payload)

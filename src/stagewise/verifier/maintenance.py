@@ -3,6 +3,11 @@
 import asyncio
 import functools
 
+from stagewise.detection.worker_states import (
+    BACKOFF_FACTOR,
+    MAX_BACKOFF_ATTEMPTS,
+    MIN_BACKOFF_ATTEMPTS,
+)
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.worker import LinkSample, MeasureLink
 from stagewise.verifier.audits.probes import Probes
@@ -56,12 +61,30 @@ class WorkerMaintenance:
                 task.cancel()
 
     async def _synchronize_replicas(self, link: WorkerLink) -> None:
+        """A worker can lose its weights at will, so its further downloads have a backoff."""
         is_paused = functools.partial(self._probes.needs_current_weights, link)
+        detector, backoff_end, backoff_length = self._pool.detector, 0, 0
         while True:
             if await self._feed.synchronize_replica(link, is_paused):
                 await self._has_update.wait()
             else:
                 await asyncio.sleep(RETRY_SECONDS)
+            if link.replica_hashes:
+                continue
+            while detector.attempt_number < backoff_end and self._has_enough_workers():
+                await self._has_update.wait()
+            if detector.attempt_number > backoff_end + MAX_BACKOFF_ATTEMPTS:
+                backoff_length = 0
+            backoff_length = max(BACKOFF_FACTOR * backoff_length, MIN_BACKOFF_ATTEMPTS)
+            backoff_length = min(backoff_length, MAX_BACKOFF_ATTEMPTS)
+            backoff_end = detector.attempt_number + backoff_length
+
+    def _has_enough_workers(self) -> bool:
+        """Return whether attempts can open and commit without a further download."""
+        pool = self._pool
+        live_ids = [link.worker_id for link in pool.list_live_links(self._feed.replica_hash)]
+        has_started = pool.flow_seconds > 0
+        return has_started and len(pool.selection.links) > 0 and pool.quorum.can_confirm(live_ids)
 
     async def _repeat_measurements(self, link: WorkerLink) -> None:
         pool = self._pool

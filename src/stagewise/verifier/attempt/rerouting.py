@@ -60,7 +60,7 @@ class Rerouting:
 
     def pop_superseded(self, work_items: Sequence[WorkItem]) -> bool:
         """Return whether their request has ended without a reply only to be repeated on a peer."""
-        is_superseded = work_items[0] in self._superseded
+        is_superseded = not self._superseded.isdisjoint(work_items)
         self._superseded.difference_update(work_items)
         return is_superseded
 
@@ -100,13 +100,19 @@ class Rerouting:
         return is_waiting and link.waited_seconds > link.compute_allowed_seconds()
 
     def _supersede_hand_offs(self, link: WorkerLink, max_seconds: float) -> None:
+        """An early `Backward` moves with its `Forward`, without which the worker would fail it."""
+        moved: set[int] = set()
         for request in link.list_delayed_requests(max_seconds):
             message = request.message
             if (
-                isinstance(message, Forward | Backward)
-                and message.attempt == self._tasks.attempt
-                and self.approve_move(link, len(message.microbatches))
+                not isinstance(message, Forward | Backward)
+                or message.attempt != self._tasks.attempt
             ):
+                continue
+            if moved.issuperset(message.microbatches):
+                link.supersede_request(request)
+            elif self.approve_move(link, len(message.microbatches)):
+                moved.update(message.microbatches)
                 for work in map(self._shares.work_items.__getitem__, message.microbatches):
                     work.may_have_late_reply |= request in link.pending
                     self._superseded.add(work)
