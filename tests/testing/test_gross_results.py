@@ -141,6 +141,12 @@ class ChangedUploadWords(ChangedWords):
     edit_weight_gradient = ChangedWords.change_words
 
 
+class ChangedGradientWords(ChangedUploadWords):
+    """The digest has the error too."""
+
+    sends_true_digests = False
+
+
 @pytest.mark.parametrize(
     "fault",
     ["ChangedOutputWords,stage=1", "ChangedOutputWords,stage=2", "ChangedUploadWords,stage=1"],
@@ -163,8 +169,10 @@ def test_p9_gross_uploads_are_committed_and_one_error_in_them_gives_one_strike(m
         harness.run_steps(2)
         state = decode_state(harness.cluster.read_blob(harness.totals.state.detectors[1]))
         assert not state.records
-        keys = "target=weight_gradient,tests_results=true"
-        assert flip_one_bit(harness, f"{keys},stage=1") == (1, {})
+        spec = parse_attack_spec(f"{__name__}:ChangedGradientWords,stage=1")
+        harness.cluster.list_workers(1)[0].start_attack(spec, {})
+        harness.run_steps(5)
+    assert (max(harness.totals.strike_counts), harness.totals.state.evictions) == (1, {})
 
 
 def test_upload_that_is_withheld_without_cause_gives_a_failure(monkeypatch):

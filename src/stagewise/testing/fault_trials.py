@@ -201,9 +201,7 @@ class FaultTrials:
             codec = self._codecs.output if isinstance(request, Forward) else self._codecs.hand_off
             pairs = [(reply.payloads[index], expected.payloads[index]) for index in indices]
             return any(
-                pair[0] != pair[1]
-                and (not all(pair) or has_widespread_errors(*codec.decode(pair).numpy()))
-                for pair in pairs
+                has_widespread_errors(codec.decode, *pair) for pair in pairs if len({*pair}) > 1
             )
         if not (isinstance(request, Upload) and isinstance(reply, WeightGradient)):
             return False

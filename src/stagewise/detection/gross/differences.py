@@ -4,27 +4,44 @@ Memory can change after a worker's test. And if the true result is gross, so is 
 error. See journal/gross-results-are-compared-with-true-ones.md.
 """
 
+from collections.abc import Callable, Sequence
+
 import numpy as np
+from torch import Tensor
 
 MAX_FAULTY_FRACTION = 0.25
 """Of a hand-off's tokens, or of an upload's bytes."""
 MAX_RELATIVE_TOKEN_ERROR = 0.1
+MAX_FAULTY_WORD_COUNT = 8
+"""In a short sequence, this many 32-bit words can exceed `MAX_FAULTY_FRACTION`."""
+
+Decoder = Callable[[Sequence[bytes]], Tensor]
 
 
 @np.errstate(all="ignore")
-def has_widespread_errors(values: np.ndarray, true_values: np.ndarray | None) -> bool:
-    """Both are [tokens, ...]. If `true_values` are unknown, they are finite and not all zero."""
-    rows = values.reshape(len(values), -1).astype(np.float64)
-    if true_values is None:
-        is_right = np.isfinite(rows).all(1) & rows.any()
-    else:
-        true_rows = true_values.reshape(rows.shape).astype(np.float64)
-        errors, norms = (np.linalg.norm(item, axis=1) for item in (rows - true_rows, true_rows))
-        is_right = errors <= MAX_RELATIVE_TOKEN_ERROR * norms
-    return bool(1 - is_right.mean() > MAX_FAULTY_FRACTION)
+def has_widespread_errors(decode: Decoder, payload: bytes, true_payload: bytes | None) -> bool:
+    """Without `true_payload`, only a result in which each token is zero or not finite has them."""
+    if not payload:
+        return True
+    rows = _decode_tokens(decode, payload)
+    if not true_payload:
+        return not (rows.any(1) & np.isfinite(rows).all(1)).any()
+    true_rows = _decode_tokens(decode, true_payload)
+    errors, norms = (np.linalg.norm(item, axis=1) for item in (rows - true_rows, true_rows))
+    right_fraction = (errors <= MAX_RELATIVE_TOKEN_ERROR * norms).mean()
+    word_count = len(np.unique(np.flatnonzero(_compare_bytes(payload, true_payload)) // 4))
+    return bool(1 - right_fraction > MAX_FAULTY_FRACTION and word_count > MAX_FAULTY_WORD_COUNT)
 
 
 def has_widespread_changes(sample: bytes, true_sample: bytes) -> bool:
     """The samples have the bytes of two uploads at the same offsets."""
-    is_changed = np.frombuffer(sample, np.uint8) != np.frombuffer(true_sample, np.uint8)
-    return bool(is_changed.mean() > MAX_FAULTY_FRACTION)
+    return bool(_compare_bytes(sample, true_sample).mean() > MAX_FAULTY_FRACTION)
+
+
+def _decode_tokens(decode: Decoder, payload: bytes) -> np.ndarray:
+    values = decode([payload])[0].double().numpy()
+    return values.reshape(len(values), -1)
+
+
+def _compare_bytes(left: bytes, right: bytes) -> np.ndarray:
+    return np.asarray(np.frombuffer(left, np.uint8) != np.frombuffer(right, np.uint8))

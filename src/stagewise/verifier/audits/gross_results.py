@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 from collections.abc import Sequence
 
 import numpy as np
@@ -85,20 +86,15 @@ async def evict_if_forged(tasks: StageTasks, work: WorkItem, direction: Directio
     """The result must be gross, and have a `refutation`. A local or small error does not evict."""
     result = work.results[direction]
     codec = tasks.codecs.output if direction is Direction.FORWARD else tasks.codecs.hand_off
-
-    def is_forged(payload: bytes, true_payload: bytes | None) -> bool:
-        [values] = codec.decode([payload]).numpy()
-        if true_payload is None:
-            return has_widespread_errors(values, None)
-        return has_widespread_errors(values, codec.decode([true_payload]).numpy()[0])
-
     with contextlib.suppress(RelayError):
         payloads = await tasks.payloads.resolve_references([result.payload, result.true_payload])
         payload, true_payload = (item and get_content(item) for item in payloads)
-        run_blocking = tasks.hand_off_host.run_blocking
-        if payload and not await run_blocking(is_forged, payload, None):
-            true_payload = true_payload or await fetch_true_hand_off(tasks, work, direction)
-            if not await run_blocking(is_forged, payload, true_payload):
+        is_forged = functools.partial(has_widespread_errors, codec.decode, payload or b"")
+        if not await tasks.hand_off_host.run_blocking(is_forged, true_payload):
+            if true_payload is not None:
+                return
+            true_payload = await fetch_true_hand_off(tasks, work, direction)
+            if not await tasks.hand_off_host.run_blocking(is_forged, true_payload):
                 return
         detail = f"{result.refutation}; the released program withholds a result that far off"
         evict_claimant(tasks, result, detail)
