@@ -26,11 +26,13 @@ async def fetch_true_hand_off(
     links = [
         link
         for link in tasks.pool.list_live_links(tasks.replica_hash)
-        if link.worker_id in reviews and reviews[link.worker_id].digest == digest
+        if (review := reviews.get(link.worker_id))
+        and review.digest == digest
+        and not link.is_overdue
     ]
     is_forward = direction is Direction.FORWARD
     size = tasks.codecs.output_size if is_forward else tasks.codecs.input_gradient_size
-    for link in sorted(links, key=lambda link: (link.is_overdue, -link.timing.uplink)):
+    for link in sorted(links, key=lambda link: -link.timing.uplink):
         payload = await _request_bytes(tasks, link, [work], direction, None, range(size))
         if payload is not None and compute_digest(payload) == digest:
             return payload
