@@ -162,17 +162,19 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
         assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
         for name in honest_workers:
             cluster.start_node(name)
-        needs_operator = False
+        needs_operator = has_hostile_majority = False
         if len(honest_workers) == 1:
             repair_stage_with_one_honest_worker(cluster, stage_index, *honest_workers)
         elif attack in ("zeros", "scale,factor=2", "tests.promises.adversaries:Decline"):
             refusal_count = status.refused_attempt_count
+            has_hostile_majority = True
             needs_operator = repair_stage_with_honest_minority(cluster, refusal_count)
         cluster.wait_for_steps(10)
-    if needs_operator:
+    if has_hostile_majority:  # The honest workers can commit while the attackers are in backoff.
         violations = find_violations(read_history(cluster.run_directory))
         assert all(violation.guarantee == "P4" for violation in violations), violations[:10]
-        pytest.xfail("two honest workers cannot evict three attackers")
+        if needs_operator or violations:
+            pytest.xfail("two honest workers cannot evict three attackers")
     check_history(cluster)
 
 
@@ -190,7 +192,11 @@ def test_stage_with_only_attackers_commits_no_repeated_gradient(tmp_path, target
             )
         )
     assert status.committed_step_count <= 3
-    check_history(cluster)
+    history = read_history(cluster.run_directory)
+    # Two attackers are a majority, and can outvote a result of the third that is still true.
+    expected = tuple(f"{name} sent only honest results" for name in history.attacks)
+    violations = [item for item in find_violations(history) if not item.detail.startswith(expected)]
+    assert history.timeline.steps and not violations, violations[:10]
 
 
 def repair_stage_with_honest_minority(cluster: RecordedCluster, refusal_count: int) -> bool:

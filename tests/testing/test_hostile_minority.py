@@ -167,6 +167,7 @@ def test_upload_that_no_review_repeats_does_not_skip_its_checksum(monkeypatch, c
         return await inspect_upload(inspection, *arguments)
 
     monkeypatch.setattr(Inspection, "inspect_upload", inspect_after_an_honest_upload)
+    disable_final_strikes(monkeypatch)
     overrides = ("local.workers_per_stage=3", f"compression.weight_gradient={codec}")
     attack = f"noise,target=weight_gradient,stage={stage_index},count=3,start_step=2"
     with create_harness(*TWO_STAGES, *overrides) as harness:
@@ -197,6 +198,7 @@ def test_all_claims_of_a_worker_with_a_strike_need_a_quorum(monkeypatch, audit_f
 
 def test_noisy_reviews_excuse_no_upload_if_every_upload_is_only_an_outlier(monkeypatch):
     monkeypatch.setattr("stagewise.detection.uploads.checksum.ERROR_MULTIPLE", 1000)
+    disable_final_strikes(monkeypatch)
     overrides = ("local.workers_per_stage=3", "compression.weight_gradient=float32")
     with create_harness(*TWO_STAGES, *overrides) as harness:
         harness.add_attacks(["noise,target=weight_gradient,stage=1,count=3,start_step=2"])

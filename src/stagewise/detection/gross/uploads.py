@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable, Sequence
 
+import numpy as np
+
 from stagewise.codecs.floats import FLOAT_TYPES
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.gross.hand_offs import has_gradient
@@ -18,6 +20,10 @@ MAX_SLOPE_DEVIATION, MAX_RELATIVE_RESIDUAL = 0.45, 0.7
 class _PublicChecksum(UploadChecksum):
     def compute_weight_digests(self) -> list[bytes]:
         return [compute_digest(item.ravel("K").view("u1").data) for item in self._weights.values()]
+
+    def _decode_hand_offs(self, payloads: Sequence[bytes]) -> np.ndarray:
+        """In float32, a neighbour's terms that cancel would make the fit depend on the machine."""
+        return super()._decode_hand_offs(payloads).astype(np.float64)
 
 
 class UploadTest:

@@ -8,6 +8,7 @@ from stagewise.detection.worker_record import WorkerRecord, decode_record
 from stagewise.protocol.records import Strikes
 from stagewise.testing.history.events import DetectorLoaded, StrikeReceived, TaskReceived
 from stagewise.testing.history.history import History, is_delivery_attack
+from stagewise.verifier.audits.gross_results import GROSS_UPLOAD_DETAIL
 
 
 def check_strikes(history: History) -> Iterator[str]:
@@ -17,11 +18,11 @@ def check_strikes(history: History) -> Iterator[str]:
         if isinstance(event, TaskReceived) and (attack := history.attacks.get(event.node)):
             if event.attempt.step >= attack.start_step and not is_delivery_attack(attack):
                 attacking_names.add(event.node)
-        elif (
-            isinstance(event, StrikeReceived)
-            and event.node not in attacking_names & contradicted_names
-        ):
-            yield f"{event.node} sent only honest results, and got a strike: {event.detail}"
+        elif isinstance(event, StrikeReceived):
+            # A gross upload needs no vote, so no other digest may exist.
+            is_wrong = event.node in contradicted_names or event.detail == GROSS_UPLOAD_DETAIL
+            if not (is_wrong and event.node in attacking_names):
+                yield f"{event.node} sent only honest results, and got a strike: {event.detail}"
 
 
 def _collect_contradicted_names(history: History) -> set[str]:

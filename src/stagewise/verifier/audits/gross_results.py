@@ -26,6 +26,9 @@ from stagewise.verifier.work_items import Claim, UploadClaim, WorkItem, collect_
 
 MAX_INLINE_COPY_PARAMETERS = 2**20
 SAMPLES_PER_ATTEMPT = 8
+GROSS_UPLOAD_DETAIL = (
+    "its weight gradient did not fit its hand-offs; the released program withholds such a result"
+)
 UPLOAD_SAMPLE_SIZE = 1024
 ZERO_PREFIX_SIZE = 16
 """In every codec, an upload of zeros starts with this many zero bytes."""
@@ -132,8 +135,7 @@ async def _examine_upload(tasks: StageTasks, upload: UploadClaim, can_fetch: boo
             return
         is_tested = await tasks.host.run_blocking(compute_digest, upload.payload) == upload.digest
         if is_tested or await _is_upload_replaced(tasks, upload):
-            detail = "its weight gradient did not fit its hand-offs"
-            evict_claimant(tasks, upload, f"{detail}; the released program withholds such a result")
+            evict_claimant(tasks, upload, GROSS_UPLOAD_DETAIL)
 
 
 async def _complete_payload(tasks: StageTasks, upload: UploadClaim, can_fetch: bool) -> bool:
