@@ -128,7 +128,8 @@ def test_p6_hostile_stage_commits_no_scaled_update():
     assert not count_committed_corruption(f"{__name__}:ScaledUpdate,stage=1", 2)
 
 
-def test_quorum_of_honest_workers_ends_the_stall_of_noise_uploads():
+def test_quorum_of_honest_workers_ends_the_stall_of_noise_uploads(monkeypatch):
+    disable_final_strikes(monkeypatch)  # They would evict all three attackers.
     overrides = (
         *("local.workers_per_stage=4", "local.emulate_links=false", "training.seed=1"),
         *("compression.weight_gradient=float32", "compression.hand_off=float32"),
