@@ -15,6 +15,7 @@ from tests.testing.harness_runs import (
     assert_evicted_without_damage,
     assert_no_blame_or_stall,
     create_harness,
+    disable_final_strikes,
 )
 from tests.testing.test_probation import find_fastest_worker
 
