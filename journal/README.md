@@ -148,6 +148,11 @@ Superseded by [Hash audits](hash-audits.md):
 - [A kernel error that hit the self-test ended the worker](wrong-kernels-failed-every-self-test.md)
 - [One flipped bit in a gross or half gross result evicted an honest worker](flipped-bit-in-a-gross-result.md)
 - [One flipped bit in an operand evicted an honest worker](flipped-bit-in-an-operand.md)
+- [A fault of several words in a gross hand-off evicted an honest worker](gross-results-are-compared-with-true-ones.md)
+- [A gross upload evicts without a vote](gross-uploads-are-withheld.md)
+- [Late and false evictions that remain](strikes-with-an-honest-twin.md)
+- [Three gaps around the last stage's early backward passes](early-backward-passes-and-rerouting.md)
+- [A worker got the full weights as often as it claimed to have lost them](repeated-downloads.md)
 
 Release 0.6.0:
 

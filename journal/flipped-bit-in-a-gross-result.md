@@ -1,5 +1,7 @@
 # One flipped bit in a gross or half gross result evicted an honest worker
 
+A [comparison with the true result](gross-results-are-compared-with-true-ones.md) has since replaced the sums, and [withheld uploads](gross-uploads-are-withheld.md) closed the open case.
+
 **Found by** a model tester, on separate processes: on a CSV file of single digits, one flipped exponent bit in a loss evicted in 2 of 2 runs.
 
 **Cause.** A bit can flip between a worker's own test and the socket. The guard against that was statistical: a hand-off had to be gross in its even and in its odd tokens.

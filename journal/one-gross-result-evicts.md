@@ -114,4 +114,4 @@ The verifier measures 8 microbatches in each attempt, and copies the channels on
 
 **Tests.** `tests/testing/test_gross_results.py`, `tests/worker/test_gross_results.py`, and the former expected failures in `test_probation.py` and `test_omitted_probes.py`.
 
-A flipped bit in a result that is gross or half gross [no longer evicts](flipped-bit-in-a-gross-result.md).
+A gross hand-off is now [compared with the true one](gross-results-are-compared-with-true-ones.md), and a gross upload is [withheld](gross-uploads-are-withheld.md). That replaces several of the rules above, and closes most of the open cases.

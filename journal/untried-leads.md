@@ -93,17 +93,13 @@ From reading the code, unless a run is named.
 - Spare embedding rows are not reset for new tokens if another tool wrote the token files.
 - With `click` 8.1.0, an invalid `--hours` is refused without its cause.
 - In a stage of 4, after a withheld upload, a worker with 8 kbit/s got the repetition although two fast peers were live: 20 s against 3 s. One seed, with a draw that prefers the slowest auditor.
-- A member that is absent when an attempt opens counts toward the majority in `can_omit_slow_voters`, without raising `live_count`. Three colluders of seven could then skip four slow honest workers.
 - A phase that is derived from a trial copy may count as the original's successor in `restore`.
 - A revocation that a restore has carried over takes the later history's ID, so a further restore may omit it.
-- The limits for gross results are not stored, so a verifier's restart opens a window. Scaling just under half of the tokens passes their median.
 
 ## After the work on speed
 
 A model tester read these in the new scheduling, and reproduced none:
 
-- A late early backward pass is not audited if the peer's forward result has not arrived (`has_output` in `tasks.py`), so late zeros could escape a strike.
-- `pop_superseded` checks only a batch's first item, and an early `Backward` can go out after its `Forward` was superseded. Either would give an honest worker a failure.
 - Not tested: stripes with relays, a verifier that is killed while it has only the replica, and hostile input to stripes or the TLS kernel.
 
 The same tester judged these changed tests less strict: the deleted run under packet loss, `RebalancingSimulation`, `wrong_bytes_of_an_auditor`, `fails_a_task_after_each_probe`, two of `test_usage.py`,

@@ -19,6 +19,7 @@ from stagewise.protocol.worker import Backward, Forward, LinkSample, Tensors
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.tasks import StageTasks
+from stagewise.worker.attempt import WorkerAttempt
 from stagewise.worker.engine import Engine
 from stagewise.worker.uploads import read_upload_part
 from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
@@ -365,5 +366,22 @@ def test_p4_undelivered_upload_of_zeros_evicts(monkeypatch, seconds):
     attack = f"{__name__}:UndeliveredZeros,{seconds=},stage=1"
     result = run_attacks(
         [attack], *overrides, "scenario.attacker_links=fastest", start_step=3, attempt_limit=8
+    )
+    assert_final_strike(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the test needs the whole upload")
+def test_p4_incomplete_upload_of_noise_evicts(monkeypatch):
+    def withhold_parts(attempt, *arguments):
+        if attempt.executor.attacker.is_hostile:
+            raise WithheldResultError
+        return fetch_upload(attempt, *arguments)
+
+    fetch_upload = WorkerAttempt.fetch_upload
+    monkeypatch.setattr(WorkerAttempt, "fetch_upload", withhold_parts)
+    overrides = "local.workers_per_stage=5", 'compression.weight_gradient="float32"'
+    attack = f"noise,target=weight_gradient,stage=1,{ONE_TRY}"
+    result = run_attacks(
+        [attack], *overrides, "scenario.attacker_links=fastest", start_step=3, attempt_limit=4
     )
     assert_final_strike(result)

@@ -332,9 +332,20 @@ def test_p4_probe_without_a_verdict_does_not_end_the_tests_of_a_worker(monkeypat
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.parametrize("reviewer", ["honest", pytest.param("attack", id="consistent_forger")])
-def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent(reviewer):
-    attack = f"zeros,target=weight_gradient,stage=0,reviewer={reviewer}"
+@pytest.mark.parametrize(
+    "keys",
+    [
+        "target=weight_gradient,reviewer=honest",
+        pytest.param("target=weight_gradient,reviewer=attack", id="consistent_forger"),
+        pytest.param(
+            "target=activation,reviewer=attack",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="one opponent"),
+            id="consistent_hand_off_forger",
+        ),
+    ],
+)
+def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent(keys):
+    attack = f"zeros,stage=0,{keys}"
     with create_harness(*TWO_STAGES, "local.workers_per_stage=3") as harness:
         harness.run_steps(2)
         harness.cluster.list_workers(0)[0].machine.kill_process()

@@ -120,6 +120,7 @@ class StageDetector:
     def reset_baselines(self) -> None:
         """Forget what describes the weights, after they were replaced. The records stay."""
         self.state.baselines = Baseline(), Baseline()
+        self.state.feature_samples = {}
 
     def encode_state(self) -> bytes:
         return encode_state(self.state)
