@@ -6,6 +6,7 @@ Under each topic, the entries since release 0.6.0 come first. A *superseded* ent
 
 ## Exact arithmetic and kernels
 
+- [Without AVX-512, uploads with blocks of 8 values were decoded wrongly](short-blocks-without-avx-512.md)
 - [The kernel cache omitted the modules that only define constants](kernel-cache-omitted-constants.md)
 
 Release 0.6.0:

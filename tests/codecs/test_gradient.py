@@ -38,6 +38,14 @@ def test_size_and_noise_match_the_declared_values(name, hidden_size, tail_expone
     assert torch.equal(gradient, original)
 
 
+@pytest.mark.parametrize("hidden_size", [8, 136])
+def test_blocks_that_are_shorter_than_a_vector_are_decoded(hidden_size):
+    layout = create_layout(ModelConfig(hidden_size=hidden_size, head_count=2), 15)
+    codec, gradient = GradientCodec(layout, "int8"), create_gradient(layout)
+    assert codec.block_size == 8
+    assert compute_relative_error(round_trip(codec, gradient), gradient) < 2 * codec.relative_error
+
+
 @pytest.mark.parametrize("name", INTEGER_CODECS)
 @pytest.mark.parametrize("is_sparse", [False, True])
 def test_noise_averages_out_over_seeds(name, is_sparse):

@@ -81,8 +81,13 @@ def add_tile(
 def transpose_tile(values: np.ndarray, tile: Matrix) -> None:
     """Write the blocks of `tile` to the start of `values`, one after the other."""
     size, start = tile.row_count, matrices.view_array(values).address
+    if size < TILE_BLOCK_COUNT:  # The rows of `transpose_rows` would overlap.
+        for block in range(TILE_BLOCK_COUNT):
+            for row in range(size):
+                values[block * size + row] = matrices.load_scalar(tile, row, block)
+        return
     for first_row in range(0, size, TILE_BLOCK_COUNT):
-        row = max(min(first_row, size - TILE_BLOCK_COUNT), 0)
+        row = min(first_row, size - TILE_BLOCK_COUNT)
         address = start + row * ELEMENT_BYTES
         blocks = Matrix(address, size * ELEMENT_BYTES, TILE_BLOCK_COUNT, TILE_BLOCK_COUNT)
         matrices.transpose_rows(blocks, matrices.slice_rows(tile, row, TILE_BLOCK_COUNT))
