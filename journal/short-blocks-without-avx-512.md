@@ -11,3 +11,6 @@
 **Cost.** Not measured. It affects only shapes whose block size is 8.
 
 **Test.** `test_blocks_that_are_shorter_than_a_vector_are_decoded`. The earlier tests of such sizes compared the decoder only with itself.
+That test passes without the fix on a processor with AVX-512. `test_tile_is_transposed_and_nothing_after_it_changes` fails on both kinds, because the last store also ended 32 bytes after the tile.
+
+**Wrong guesses.** Release 0.6.0 has the fault, but every earlier run of the suite had AVX-512. So a second search suspected the latest changes of the data and of the deltas first, and then the hand-offs' baseline, which had no flag.
