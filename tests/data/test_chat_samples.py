@@ -285,3 +285,23 @@ def test_long_label_without_a_frequent_one_is_no_near_duplicate(tmp_path):
 def test_copied_reply_beside_a_frequent_label_is_a_near_duplicate(tmp_path):
     conversations = create_label_conversations([100] + [1] * 400, [30] * 401)
     assert estimate_duplicated_fraction(tmp_path, conversations) > 0.5
+
+
+@pytest.mark.parametrize(("reply_count", "expected"), [(800, 0), (40, 1)])
+def test_short_reply_after_a_template_is_a_copy_only_if_it_recurs(tmp_path, reply_count, expected):
+    generator = random.Random(0)
+    instruction, *contexts = (generator.randbytes(40).hex() for _ in range(41))
+    replies = [generator.randbytes(3).hex() for _ in range(reply_count)]
+    conversations = [
+        [contexts[index % 40] + generator.randbytes(4).hex() + instruction, reply]
+        for index, reply in enumerate(replies * (800 // reply_count))
+    ]
+    assert estimate_duplicated_fraction(tmp_path, conversations) == expected
+
+
+def test_token_file_that_differs_from_its_recorded_hash_is_refused(tmp_path):
+    path = prepare_conversations(tmp_path, [10])
+    content = path.read_bytes()
+    path.write_bytes(content[:-400] + bytes(400))
+    with pytest.raises(DataError, match=r"chat\.bin is damaged"):
+        check_data(create_config(path, sequence_length=128))

@@ -134,7 +134,22 @@ def test_backup_keeps_the_meaning_of_a_relative_path(root):
 def test_evaluate_counts_no_sample_twice(root):
     samples = open_run_sampler(RunDirectory(root / "run")).get_validation_samples(256)
     result = json.loads(invoke_command("evaluate", root / "run", "--json"))
-    assert result["sample_count"] == len(np.unique(samples, axis=0)) < 256
+    assert (count := result["sample_count"]) == len(np.unique(samples, axis=0)) < 256
+    assert count > 1
+    for option in (f"--samples={count}", f"--samples={count + 1}"):
+        other = json.loads(invoke_command("evaluate", root / "run", "--json", option))
+        assert other == pytest.approx(result, rel=1e-6)
+
+
+def test_evaluate_parses_special_tokens_like_the_data_of_the_run(root):
+    (root / "b.txt").write_text(TEXT.replace("e ", "e</s>"))
+    options = "--tokenizer", root / "tokenizer", "--parse-special-tokens"
+    invoke_command("prepare-data", root / "b.txt", "-o", root / "b.bin", *options)
+    overrides = [f"data.sources={root / 'b.bin'}", "model.vocabulary_size=320"]
+    with start_cluster(root / "parsed", overrides=overrides, steps=1, stage_count=1) as cluster:
+        cluster.wait_until_finished()
+    command = "evaluate", root / "parsed", "--json", "--data"
+    assert invoke_command(*command, root / "b.txt") == invoke_command(*command, root / "b.bin")
 
 
 @pytest.mark.parametrize(

@@ -31,6 +31,8 @@ TEMPLATE_FRACTION, MIN_TEMPLATE_COUNT = 0.1, 16
 """A passage that so many of a source's segments have is part of a template, and is ignored."""
 MAX_COMPLETE_TOKEN_COUNT, MIN_SAMPLED_FRACTION = 1 << 18, 1 / 8
 """Of more held-out tokens, only the passages with the lowest hashes are looked up."""
+PROMPT, REPLY, ENDING = range(PART_COUNT := 3)
+"""The parts of a segment. `ENDING` is the last passage of replies that have none in `REPLY`."""
 FILTER_BIT_COUNT = 22
 MAX_THREAD_COUNT, MIN_THREAD_CHUNK_COUNT = 8, 8
 
@@ -51,7 +53,10 @@ def find_near_duplicates(texts: Sequence[HeldOutText], scans: Sequence[Scan]) ->
     index = _PassageIndex(
         np.concatenate([hashes for hashes, _ in passages]),
         np.concatenate(
-            [text.segments["key"][item[1] // 2] for text, item in zip(texts, passages, strict=True)]
+            [
+                text.segments["key"][indices // PART_COUNT]
+                for text, (_, indices) in zip(texts, passages, strict=True)
+            ]
         ),
         length,
     )
@@ -64,16 +69,16 @@ def find_near_duplicates(texts: Sequence[HeldOutText], scans: Sequence[Scan]) ->
     for text, (hashes, indices) in zip(texts, passages, strict=True):
         weights = is_shared[index.hashes.searchsorted(hashes)]
         counts, shared_counts = (
-            np.bincount(indices, item, 2 * len(text.segments)).reshape(-1, 2)
+            np.bincount(indices, item, PART_COUNT * len(text.segments)).reshape(-1, PART_COUNT)
             for item in (None, weights)
         )
         # Distinct conversations can share their prompts, or a short reply such as a label.
         is_shared_part = shared_counts >= MIN_SHARED_FRACTION * counts
-        is_long = _mark_long_replies(text, length)
-        is_copy = is_shared_part[:, 1] & (is_shared_part[:, 0] | is_long & (counts[:, 1] > 0))
+        is_long = _mark_long_replies(text, length) & (counts[:, REPLY] > 0)
+        is_copy = is_shared_part[:, [REPLY, ENDING]].all(1) & (is_shared_part[:, PROMPT] | is_long)
         # A small source holds out keys that the scans of the others have not looked for.
         is_unscanned = text.segments["key"] >= min(scan.key_limit for scan in scans)
-        is_duplicate = np.where(counts.any(1), is_copy, is_unscanned)
+        is_duplicate = np.where(counts[:, [PROMPT, REPLY]].any(1), is_copy, is_unscanned)
         results.append(text.segments["key"][is_duplicate])
     return results
 
@@ -115,14 +120,37 @@ def _get_min_template_count(segment_count: int) -> float:
 def _sample_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.ndarray, ...]:
     """Return the hash and the part index of each passage that decides about its segment.
 
-    Segment `i` has the part `2 * i` for its prompts, and `2 * i + 1` for its counted tokens.
+    The parts of segment `i` begin at `PART_COUNT * i`.
     """
     hashes, ends, first_indices, is_template = _hash_passages(text, length, max_hash)
     # Unrelated documents also share the passages that only begin or end in a template.
     first, last = (ends[is_template].searchsorted(ends + shift) for shift in (1 - length, length))
     selected = first_indices[(first == last)[first_indices]]
-    ends = ends[selected]
-    return hashes[selected], 2 * text.segment_indices[ends] + mark_counted(text.tokens[ends])
+    hashes, ends = hashes[selected], ends[selected]
+    is_reply = mark_counted(text.tokens[ends])
+    parts = PART_COUNT * text.segment_indices[ends] + np.where(is_reply, REPLY, PROMPT)
+    endings = _find_reply_endings(text, length, text.segment_indices[ends[is_reply]])
+    return (
+        np.append(hashes, _hash_passages_at(text, length, endings)),
+        np.append(parts, PART_COUNT * text.segment_indices[endings] + ENDING),
+    )
+
+
+def _find_reply_endings(text: HeldOutText, length: int, omitted_indices: np.ndarray) -> np.ndarray:
+    """Return the end of the last counted passage of each conversation not in `omitted_indices`.
+
+    That passage has the whole of a short reply, which may follow a template or miss the sample.
+    """
+    ends, is_counted = text.find_passage_ends(length), mark_counted(text.tokens)
+    if is_counted.all():
+        return ends[:0]
+    ends = ends[is_counted[ends] & ~np.isin(text.segment_indices[ends], omitted_indices)]
+    return ends[np.diff(text.segment_indices[ends], append=-1) != 0]
+
+
+def _hash_passages_at(text: HeldOutText, length: int, ends: np.ndarray) -> np.ndarray:
+    buffers = np.zeros((3, len(text.tokens)), np.uint64)
+    return hash_chunk(text.tokens, buffers, length)[2][ends - (length - 1)]
 
 
 def _hash_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.ndarray, ...]:
@@ -131,8 +159,7 @@ def _hash_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.nd
     The further arrays select each segment's distinct passages, and those of a template.
     """
     ends = text.find_passage_ends(length)
-    buffers = np.zeros((3, len(text.tokens)), np.uint64)
-    hashes = hash_chunk(text.tokens, buffers, length)[2][ends - (length - 1)]
+    hashes = _hash_passages_at(text, length, ends)
     hashes, ends = hashes[hashes <= max_hash], ends[hashes <= max_hash]
     indices, ordinals = text.segment_indices[ends], np.unique(hashes, return_inverse=True)[1]
     first_indices = np.unique(ordinals * len(text.segments) + indices, return_index=True)[1]

@@ -61,6 +61,8 @@ class TokenFileMetadata(msgspec.Struct, frozen=True):
     chat_template_hash: str | None = None
     longest_conversation: LongestConversation | None = None
     """Both are of a file of conversations. Releases up to 0.6.0 recorded neither."""
+    parses_special_tokens: bool = False
+    """Of a file of text. Releases up to 0.6.0 did not record it."""
 
 
 def read_metadata(token_file: Path) -> TokenFileMetadata | None:
@@ -214,6 +216,7 @@ def _write_tokens(
         counted_token_count=counted_token_count if has_flags else None,
         vocabulary_size=tokenizer.vocabulary_size,
         added_word_ids=tuple(key for key in sorted(tokenizer.added_word_ids) if is_used[key]),
+        parses_special_tokens=tokenizer.parses_special_tokens and not has_flags,
     )
 
 

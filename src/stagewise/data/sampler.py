@@ -125,12 +125,20 @@ class Sampler:
             requests.append((windows, index, f"validation/{source_index}/{pass_index}"))
         return self._read_windows(requests)
 
+    def weigh_validation_samples(self, count: int) -> np.ndarray:
+        """Returns a weight for each of `get_validation_samples(count)`, which is 0 for repetitions.
+
+        The samples of a source have equal weights, whose sum is its part of `count`.
+        """
+        numbers, weights = self._spread_held_out_samples(count), np.zeros(count)
+        for number, windows in enumerate(self._held_out.values()):
+            indices = np.flatnonzero(numbers == number)
+            weights[indices[: len(windows)]] = max(1, len(indices) / len(windows))
+        return weights
+
     def count_validation_samples(self, count: int) -> int:
         """Returns how many of the first `count` held-out samples are not repetitions."""
-        if not self._held_out:
-            return 0
-        counts = np.bincount(self._spread_held_out_samples(count)).tolist()
-        return sum(map(min, counts, map(len, self._held_out.values())))
+        return int(np.count_nonzero(self.weigh_validation_samples(count))) if self._held_out else 0
 
     def count_training_samples(self) -> list[int]:
         """Returns the number of samples in one pass over each source."""

@@ -17,7 +17,7 @@ import numpy as np
 from blake3 import blake3
 
 from stagewise.config import RunConfig
-from stagewise.data.content_hash import compute_cached, get_change_marker, hash_tokens
+from stagewise.data.content_hash import compute_cached, get_change_marker, hash_file, hash_tokens
 from stagewise.data.documents import (
     ReadOptions,
     find_document_files,
@@ -64,6 +64,13 @@ class MappedFile:
             return result
 
         return compute_cached(compute_checked, self._status.st_size, (self.content_hash, key))
+
+    def check_hash(self, expected_hash: str) -> None:
+        if hash_file(self._path) != expected_hash:
+            raise DataError(
+                f"{self._path} is damaged or was edited: it does not have the content_hash of its "
+                ".meta.json. Copy or prepare the file again."
+            )
 
     def check_unmodified(self) -> None:
         """Raises `DataError` if the tokens have changed.
@@ -275,6 +282,8 @@ def _check_shard(shard: Shard, vocabulary_size: int) -> None:
             )
     if shard.metadata is not None:
         check_token_range(np.array([shard.metadata.max_token_id]), shard.name, vocabulary_size)
+        if shard.file and shard.metadata.content_hash:
+            shard.file.check_hash(shard.metadata.content_hash)
 
 
 def _open_token_shard(path: Path) -> Shard:

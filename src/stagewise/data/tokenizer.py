@@ -63,6 +63,7 @@ class Tokenizer(Protocol):
     vocabulary_size: int
     start_token_id: int | None
     end_token_id: int
+    parses_special_tokens: bool
     added_tokens: dict[int, str]
     added_word_ids: frozenset[int]
     """The added tokens that ordinary text can produce."""
@@ -128,6 +129,7 @@ class ByteTokenizer:
     """The token ID is the byte value."""
 
     name = BYTES_NAME
+    parses_special_tokens = False
     fingerprint = BYTES_NAME
     vocabulary_size = 256
     start_token_id: int | None = None

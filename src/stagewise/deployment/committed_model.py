@@ -31,7 +31,7 @@ from stagewise.data.errors import DataError, NoHeldOutDataError
 from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
 from stagewise.data.text_sources import read_text_token_files
-from stagewise.data.tokenizer import Tokenizer
+from stagewise.data.tokenizer import Tokenizer, load_tokenizer
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exports.checkpoint_metadata import (
     METADATA_DIRECTORY_NAME,
@@ -52,7 +52,7 @@ from stagewise.deployment.transfers.weight_sources import (
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
 from stagewise.model.growth import apply_shape_changes, grow_stage
-from stagewise.model.labels import compute_loss_divisor, mark_counted
+from stagewise.model.labels import mark_counted
 from stagewise.model.layout import create_layout
 from stagewise.model.metadata import write_checkpoint_metadata
 from stagewise.model.reference import VALIDATION_BATCH_TOKENS, run_stage
@@ -125,6 +125,8 @@ class CommittedModel:
                     f"the tokenizer {tokenizer.name} lacks the added token with ID {token_id} of "
                     f"the training data. Tokenize {path} with `stagewise prepare-data --tokenizer`."
                 )
+            if tokenizer and self._data and self._data.parses_special_tokens:
+                return load_tokenizer(tokenizer.name, tokenizer.end_token_id, True)
             return tokenizer
 
         return read_evaluation_samples(path, max_count, self.config, self._data, find_tokenizer)
@@ -133,19 +135,21 @@ class CommittedModel:
         self, sample_count: int = DEFAULT_SAMPLE_COUNT, device: str = "cpu"
     ) -> float:
         """Returns the mean token loss of the first `sample_count` held-out samples, in nats."""
-        return self.compute_loss(self.sampler.get_validation_samples(sample_count), device)
+        samples = self.sampler.get_validation_samples(sample_count)
+        weights = self.sampler.weigh_validation_samples(sample_count)
+        return self.compute_loss(samples[weights > 0], device, weights[weights > 0])
 
     @torch.no_grad()
-    def compute_loss(self, tokens: np.ndarray, device: str = "cpu") -> float:
-        """Returns the mean token loss of the rows of `tokens`, in nats."""
-        if not mark_counted(tokens[:, 1:]).any():
+    def compute_loss(
+        self, tokens: np.ndarray, device: str = "cpu", weights: np.ndarray | float = 1.0
+    ) -> float:
+        """Returns the mean token loss of the rows of `tokens`, in nats. `weights` are by row."""
+        if not (counts := mark_counted(tokens[:, 1:]).sum(1)).any():
             raise NoHeldOutDataError(
                 f"no token of the {len(tokens):,} samples counts in the loss, because they contain "
                 "no reply. Use more samples or other data."
             )
-        # A small held-out split repeats its samples. Each is computed once and weighted.
-        samples, counts = torch.from_numpy(tokens).unique(dim=0, return_counts=True)
-        batches = samples.split(max(1, VALIDATION_BATCH_TOKENS // samples.shape[1]))
+        batches = torch.from_numpy(tokens).split(max(1, VALIDATION_BATCH_TOKENS // tokens.shape[1]))
         outputs = [batch[:, :-1] for batch in batches]
         for stage_index in range(self.config.model.stage_count):
             layout = create_layout(self.config.model, stage_index)
@@ -154,9 +158,8 @@ class CommittedModel:
                 inputs, labels = outputs[index].to(device), batch[:, 1:].to(device)
                 outputs[index] = run_stage(layout, parameters, inputs, labels).cpu()
             del parameters  # Frees this stage before the next one is loaded.
-        loss = (torch.cat(outputs).mean(1) * counts).sum().item() / compute_loss_divisor(
-            tokens[:, 1:]
-        )
+        sums = torch.cat(outputs).double().sum(1).numpy()
+        loss = float((sums * weights).sum() / (counts * weights).sum())
         if not math.isfinite(loss):
             raise DeploymentError(
                 f"the validation loss after {self.step:,} steps is {loss}: the training has "
