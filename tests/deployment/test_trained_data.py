@@ -134,8 +134,8 @@ def test_backup_keeps_the_meaning_of_a_relative_path(root):
 def test_evaluate_counts_no_sample_twice(root):
     samples = open_run_sampler(RunDirectory(root / "run")).get_validation_samples(256)
     result = json.loads(invoke_command("evaluate", root / "run", "--json"))
-    assert (count := result["sample_count"]) == len(np.unique(samples, axis=0)) < 256
-    assert count > 1
+    count = result["sample_count"]
+    assert 1 < count == len(np.unique(samples, axis=0)) < 256
     for option in (f"--samples={count}", f"--samples={count + 1}"):
         other = json.loads(invoke_command("evaluate", root / "run", "--json", option))
         assert other == pytest.approx(result, rel=1e-6)
