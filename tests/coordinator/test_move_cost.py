@@ -122,6 +122,17 @@ async def test_lasting_slowness_loses_the_stage_after_the_cost_of_a_move():
         assert 3 < (run.fault_time - start_time) / STEP_SECONDS < 4
 
 
+@pytest.mark.parametrize(("step_ratio", "is_moved"), [(1.1, False), (1.45, True)])
+@use_virtual_time
+async def test_small_lasting_loss_adds_up_to_a_move(step_ratio, is_moved):
+    async with start_run() as run:
+        run.pause_start_times[TARGET] = run.now
+        for _ in range(14):
+            await run.advance_time(step_ratio * STEP_SECONDS)
+            run.state.committed_step_count += 1
+        assert (run.fault_time is not None) == is_moved
+
+
 @pytest.mark.parametrize(("is_slow", "expected_seconds"), [(False, 2), (True, 16)])
 @use_virtual_time
 async def test_slow_verifier_may_be_silent_for_longer(is_slow, expected_seconds):

@@ -15,8 +15,6 @@ MOVE_STEP_COUNT = 2.5
 """The cost of a move, in such steps. A longer wait would already have paid for one."""
 MOVE_SECONDS_RATIO = MOVE_STEP_COUNT * MAX_STEP_RATIO
 """The cost of a move, as a multiple of the usual step time."""
-USUAL_STEP_GROWTH = 1.02
-"""In each step of a slow verifier, because the workers may have become slower meanwhile."""
 _WORKER_RESOURCES: tuple[ResourceName, ...] = ("worker_uplink", "worker_downlink", "worker_device")
 
 
@@ -87,8 +85,6 @@ class LostTimeMeter:
             if commit_count and not account.was_slow:
                 account.usual_step_seconds = step_seconds
                 account.clear_counts()
-            elif account.usual_step_seconds:
-                account.usual_step_seconds *= USUAL_STEP_GROWTH**commit_count
             account.was_slow &= not commit_count
             count = account.lost_step_count - commit_count
             if name in awaited_names:
