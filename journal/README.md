@@ -418,6 +418,9 @@ Up to release 0.5.0:
 - [An outage of the workers gave every relay a backoff](outage-of-workers-gave-relays-a-backoff.md)
 - [A new owner could send unverified deltas](unverified-deltas-after-a-failover.md)
 - [The status named the initial copy while the workers downloaded](status-blamed-the-initial-copy.md)
+- [A brief slowness moved a stage](brief-slowness-moved-a-stage.md)
+- [A stalled verifier overestimated its workers' uplinks](stalled-verifier-overestimated-uplinks.md)
+- [A verifier in a crash loop could end every step](crash-loop-ended-every-step.md)
 - [A slow verifier gave its workers failures](slow-verifier-blamed-its-workers.md)
 - [A returning verifier stalled the run a second time](returning-verifier-stalled-the-run.md)
 - [A failover overlaps the refused attempts, and serves before the whole state is loaded](overlapped-failover.md)

@@ -41,7 +41,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - With etcd's replies delayed by 2.6 s, `status` once said `stalled` in most samples while steps committed, and kept the earlier step time for a minute.
 - An added verifier may not make waiting settings fit, because the placement uses the settings in force.
 - Once, on loaded cores, commits resumed 23 s after a rollback that had waited for a failover.
-- A verifier in a container that keeps restarting starts a new epoch each time, which could end every long step.
 - One verifier with a disk from before a restore may block the next election, although a majority is up.
 - Once, just after a restore, `status` warned that workers cannot reach a running verifier.
 - A run of 0.4.0 has no fingerprint of its checkpoint. A 0.3.0 worker stays pinned under a new invitation.
@@ -49,7 +48,6 @@ None has a reproduction or a test, and a later fix may cover some.
 ## Blobs and failover
 
 - After a frozen disk, `status` once blamed the workers' link to the verifier.
-- A replaced owner that wakes up may accept hand-offs, so that attempts hang.
 - Workers that return after a takeover may exceed the substitute's memory.
 - The response to a failed link may cut off the only holders of retained steps until its repair.
 - With two spellings of one host, the checks of disk space may count it twice. `init`'s estimate may omit the ledger's write-ahead log.
