@@ -22,7 +22,7 @@ DESCRIPTION_FILE_PATTERN = re.compile(r"readme.*|licen[cs]e.*|merges\.txt|vocab\
 
 def check_evaluation_data(path: str, files: list[Path]) -> None:
     """`files` are those that the source `path` reads. A pattern selects its files on purpose."""
-    for name in filter(_is_held_out, _list_relative_names(path, files)):
+    for name in _list_held_out_names(_list_relative_names(path, files)):
         raise DataError(
             f"{path} contains {name}, which appears to be evaluation data. Select the "
             f"training files with a pattern, such as '{path}/*train*{name.suffix}'."
@@ -32,11 +32,12 @@ def check_evaluation_data(path: str, files: list[Path]) -> None:
 def check_mixed_splits(path: str, files: list[Path]) -> None:
     """Unlike `check_evaluation_data`, accepts a directory that has only evaluation data."""
     names = _list_relative_names(path, files)
-    held_out = next(filter(_is_held_out, names), None)
-    if held_out and (other := next(itertools.filterfalse(_is_held_out, names), None)):
+    held_out = _list_held_out_names(names)
+    if held_out and (other := min(set(names).difference(held_out), default=None)):
         raise DataError(
-            f"{path} contains both {held_out}, which appears to be evaluation data, and {other}. "
-            f"Name one split's files, or select them with a pattern such as '{path}/*train*'."
+            f"{path} contains both {held_out[0]}, which appears to be evaluation data, and "
+            f"{other}. Name one split's files, or select them with a pattern such as "
+            f"'{path}/*train*'."
         )
 
 
@@ -88,6 +89,18 @@ def _list_relative_names(path: str, files: list[Path]) -> list[Path]:
     return [
         file.relative_to(directory) if file.is_relative_to(directory) else Path(file.name)
         for file in (files if directory.is_dir() else ())
+    ]
+
+
+def _list_held_out_names(names: list[Path]) -> list[Path]:
+    """A name also counts if another has `train` in place of its split, as `NAME-valid.txt` does."""
+    texts = [str(name).lower() for name in names]
+    other_texts = set(itertools.filterfalse(HELD_OUT_FILE_PATTERN.search, texts))
+    return [
+        name
+        for name, text in zip(names, texts, strict=True)
+        if _is_held_out(name)
+        or (text not in other_texts and HELD_OUT_FILE_PATTERN.sub("train", text) in other_texts)
     ]
 
 

@@ -1,0 +1,9 @@
+# `NAME-valid.txt` was trained on beside `NAME-train.txt`
+
+**Found by** a model tester, with the file names of TinyStories. `prepare-data` read both without a message, although the manual says that such a directory is an error.
+
+**Cause.** The name of a text file is often a title, such as "The Turing Test", so a split's name inside it did not count.
+
+**Fix.** It counts if the directory also has the same name with `train` in its place. `test_text_file_beside_its_training_split_is_refused` has both cases.
+
+**Cost.** A source that named such a directory is now refused, and needs a pattern.
