@@ -344,6 +344,10 @@ Superseded by [Muon with one rational function](rational-muon.md):
 
 ## Data and the held-out loss
 
+- [`NAME-valid.txt` was trained on beside `NAME-train.txt`](validation-text-was-trained-on.md)
+- [Distinct short replies counted as copies, and left no held-out loss](short-replies-counted-as-copies.md)
+- [`evaluate` weighted equal samples unequally, and tokenized text unlike the run](evaluate-weighted-samples-unequally.md)
+- [A run trained on a damaged token file](damaged-token-file-was-trained-on.md)
 - [Conversations trained on the wrong tokens](chat-trains-on-wrong-tokens.md)
 - [A derived run trained on the data of an earlier revision](derived-run-had-an-earlier-revision.md)
 - [`evaluate --data` did not use the run's data settings](evaluate-had-other-settings.md)
