@@ -154,6 +154,7 @@ Superseded by [Hash audits](hash-audits.md):
 - [Late and false evictions that remain](strikes-with-an-honest-twin.md)
 - [Three gaps around the last stage's early backward passes](early-backward-passes-and-rerouting.md)
 - [A worker got the full weights as often as it claimed to have lost them](repeated-downloads.md)
+- [A hostile neighbour made an honest stage upload in the finest codec](neighbour-escalated-an-honest-stage.md)
 
 Release 0.6.0:
 

@@ -101,6 +101,8 @@ class Attempt:
         self.refusal: Stall | None = None
         self.validation: Validation | None = None
         self._has_too_few = False
+        self._tainted: Sequence[list[int] | None] = [None] * len(self._stage_indices)
+        """By stage index, `Reduce.tainted` of the next round."""
         self._audit_outcome: tuple[list[int], list[list[int]]] | None = None
         self._eviction_count = len(state.evictions)
         self._phase_seconds: dict[str, float] = {}
@@ -177,10 +179,13 @@ class Attempt:
         seal.remove_evicted(self._ledger.state.evictions)
         self._check_admitted_count(seal)
         admitted = seal.admitted
-        requests = [Reduce(self._id, stage_index, admitted) for stage_index in self._stage_indices]
+        requests = [
+            Reduce(self._id, key, admitted, self._tainted[key]) for key in self._stage_indices
+        ]
         reports = await self._caller.call_stages(requests, ReduceReport)
         await self._record_evictions(reports)
         seal.apply_round(reports)
+        self._tainted = _list_tainted_elsewhere(reports)
         async with self._strikes.commit_lock:
             if seal.admitted != admitted or len(self._ledger.state.evictions) != eviction_count:
                 return False
@@ -273,11 +278,7 @@ class Attempt:
         ]
         reports = await self._caller.call_reachable_stages(requests, AuditReport([], []))
         clean = set(admitted).intersection(*(report.confirmed for report in reports))
-        tainted = [
-            sorted({index for other in reports if other is not report for index in other.tainted})
-            for report in reports
-        ]
-        return sorted(clean), tainted
+        return sorted(clean), _list_tainted_elsewhere(reports)
 
     def _explain_removals(self, stall: Stall, replies: Sequence[Aborted]) -> Stall:
         """Name what the audits found. If no worker is at fault, the model is."""
@@ -339,3 +340,11 @@ class Attempt:
         now = asyncio.get_running_loop().time()
         self._phase_seconds[name] = round(now - self._phase_start_time, 4)
         self._phase_start_time = now
+
+
+def _list_tainted_elsewhere(reports: Sequence[ReduceReport | AuditReport]) -> list[list[int]]:
+    """Return, for each report, the microbatches that another one has tainted."""
+    return [
+        sorted({index for other in reports if other is not report for index in other.tainted})
+        for report in reports
+    ]

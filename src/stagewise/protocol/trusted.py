@@ -94,6 +94,8 @@ class Reduce(StageMessage, frozen=True):
     """Collect, check and sum the weight gradients of exactly `admitted`."""
 
     admitted: list[int]
+    tainted: list[int] | None = None
+    """`ReduceReport.tainted` of the other stages in the last round. None in the first."""
 
 
 class ReduceReport(Message, frozen=True):

@@ -96,6 +96,8 @@ class Stage:
         """Run one round: collect, audit and sum the uploads of the admitted microbatches."""
         await self.workers.probes.wait_for_late_probes(self._compute_audit_timeout())
         attempt = self._get_open_attempt(request.attempt)
+        if request.tainted is not None:
+            attempt.reduction.uploads.escalate_violations(set(request.tainted))
         async with attempt.tasks.payloads.cancel_on_loss():
             return await attempt.reduction.run_round(request.admitted)
 
@@ -157,6 +159,7 @@ class Stage:
         """Store the strikes that explain a refusal, so that the next attempt can succeed."""
         problem = None
         if (attempt := self._attempts.get(request.attempt)) is not None:
+            attempt.reduction.uploads.escalate_violations(set(request.tainted))
             try:
                 async with attempt.tasks.payloads.cancel_on_loss():
                     problem = await attempt.find_problem(set(request.tainted))

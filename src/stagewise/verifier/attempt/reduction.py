@@ -120,8 +120,8 @@ class Reduction:
                 problem = None
         self.auditors.problem = self.auditors.problem or problem
         confirmed = [work.microbatch for work in work_items if work.is_confirmed]
-        if self._escalation.is_quorum_refuted:  # The baselines would follow the refused results.
-            confirmed = []
+        if self._escalation.is_quorum_refuted or self.uploads.confirmed_violations:
+            confirmed = []  # The baselines would follow the refused results.
         return AuditReport(confirmed, self._list_tainted())
 
     def cancel_tasks(self) -> None:

@@ -6,7 +6,7 @@ and never subtracted. That also makes it safe to collect uploads early, for the 
 """
 
 import asyncio
-from collections.abc import Callable, Collection, Coroutine, Sequence
+from collections.abc import Callable, Collection, Container, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -18,7 +18,7 @@ from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.audits.auditors import Auditors
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import NO_WORKER_CAUSE
-from stagewise.verifier.work_items import WorkItem, group_by_worker
+from stagewise.verifier.work_items import UploadClaim, WorkItem, group_by_worker
 
 # Every worker that redoes a part of a share sends a full-size upload. Each redo in an attempt
 # therefore uses one worker fewer than the last, or many failures would multiply the traffic.
@@ -42,6 +42,8 @@ class Uploads:
         self._inspection = inspection
         self.rejected: set[WorkItem] = set()
         """No upload can cover these."""
+        self.confirmed_violations: list[UploadClaim] = []
+        """They wait for the other stages' audits, because a corrupt operand can explain them."""
         self._entries: list[_Entry] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._redo_worker_count = REDO_WORKER_COUNT
@@ -98,6 +100,13 @@ class Uploads:
             self.start_upload(entry.share)
         return bool(selected)
 
+    def escalate_violations(self, tainted: Container[int]) -> None:
+        """`tainted` has the microbatches with a hand-off that another stage has not confirmed."""
+        while self.confirmed_violations:
+            upload = self.confirmed_violations.pop()
+            if not any(work.microbatch in tainted for work in upload.share):
+                self._inspection.escalation.record_confirmation(upload)
+
     async def wait_for_verdicts(self) -> None:
         """Cancelling this call cancels no upload."""
         for task in self._tasks:
@@ -149,8 +158,8 @@ class Uploads:
                 self._redo_upload(entry)
             case Verdict.REJECT:
                 tainted = [work for work in entry.share if work.is_tainted]
-                if not tainted:
-                    escalation.record_confirmation(upload)
+                if upload.is_violation and not tainted:
+                    self.confirmed_violations.append(upload)
                 # A worker that took over from a refuted one keeps the rest of its share.
                 self.rejected.update(tainted or entry.share)
                 self._remove_entry(entry)

@@ -1,6 +1,4 @@
-"""Open bugs of the statistical checks in honest stages."""
-
-import pytest
+"""A violation that a neighbour has caused does not escalate the uploads of a stage."""
 
 from stagewise.detection.uploads.escalation import Escalation
 from stagewise.testing.harness.options import create_settings
@@ -8,7 +6,6 @@ from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a later taint withdraws nothing")
 def test_p7_hostile_neighbour_does_not_escalate_an_honest_stage(monkeypatch):
     is_refuted, select_repetitions = [], Escalation.select_repetitions
 
