@@ -188,12 +188,12 @@ def test_earlier_list_needs_11_of_its_own_members():
     assert quorum.count_votes(range(11)) >= quorum.size > quorum.count_votes(range(1, 21))
 
 
-def test_moved_worker_is_a_member_until_a_newcomer_replaces_it():
+def test_moved_worker_stays_a_member():
     stage = Stage()
     stage.move_workers(range(12, 30))
-    for live_ids in (range(12), [*range(12), 30]):
+    for live_ids, member_count in ((range(12), 30), ([*range(12), 30], 31)):
         stage.commit_steps(live_ids)
-        assert stage.select_quorum(live_ids)[:3] == (30, 11, 11)
+        assert stage.select_quorum(live_ids)[:3] == (member_count, 11, 11)
 
 
 @pytest.mark.parametrize("initial_count", range(2, 23))
@@ -238,6 +238,29 @@ def test_workers_that_remain_after_moves_are_a_quorum_only_above_a_third(member_
     for count in range(member_count - 1, 1, -1):
         stage.move_workers([count])
         assert stage.can_commit(range(count)) == (3 * count > member_count)
+
+
+def test_move_after_turnover_lowers_no_quorum():
+    """Two colluders have replaced two of four members."""
+    stage = Stage(4)
+    stage.commit_steps([2, 3, 4, 5])
+    stage.move_workers([2])
+    assert not stage.can_commit([4, 5])
+
+
+def test_moved_members_count_like_absent_ones():
+    generator = random.Random(0)
+    for _ in range(100):
+        stage = Stage(generator.randint(2, 30))
+        for _ in range(generator.randint(1, 4)):
+            worker_ids = range(len(stage.stored) + generator.randint(0, 12))
+            stage.commit_steps(worker_ids[generator.randrange(len(stage.stored)) :])
+        worker_ids = generator.sample(range(count := len(stage.stored)), count)
+        live_ids = worker_ids[: generator.randrange(1, count)]
+        expected = stage.select_quorum(live_ids)
+        stage.move_workers(worker_ids[len(live_ids) :])
+        ignored = {"voter_ids": None, "required_count_after_evictions": 0}
+        assert stage.select_quorum(live_ids)._replace(**ignored) == expected._replace(**ignored)
 
 
 def test_colluders_do_not_outvote_the_rest_of_a_donor_after_their_own_evictions():
@@ -327,7 +350,27 @@ def test_stall_after_moves_and_evictions_ends_with_a_quorum_of_the_members(has_t
     assert "5 of 20 members are live, and a step needs 7" in quorum.describe_shortage(
         live_ids, "are live"
     )
-    assert stage.can_commit([*live_ids, 100, 101])
+    assert not stage.can_commit([*live_ids, 100, 101])
+    assert stage.can_commit([*live_ids, 100, 101, 102])
+
+
+def test_shortage_names_the_eviction_of_the_departed_only_if_that_ends_it():
+    generator, outcomes = random.Random(0), set()
+    for _ in range(150):
+        stage = Stage(generator.randint(2, 12), generator.choice(["auto", "auto", 3]))
+        for _ in range(generator.randint(0, 3)):
+            worker_ids = range(len(stage.stored) + generator.randint(0, 8))
+            stage.commit_steps(worker_ids[generator.randrange(len(stage.stored)) :])
+        worker_ids = generator.sample(range(count := len(stage.stored)), count)
+        live_count, moved_count = generator.randint(1, 1 + count // 3), generator.randrange(count)
+        live_ids, absent_ids = worker_ids[:live_count], worker_ids[live_count:]
+        if moved_ids := absent_ids[:moved_count]:
+            stage.move_workers(moved_ids)
+        if not stage.can_commit(live_ids):
+            cause = stage.select_quorum(live_ids).describe_shortage(live_ids, "are live")
+            stage.evict_workers(absent_ids[moved_count:])
+            outcomes.add(("evict" in cause, stage.can_commit(live_ids)))
+    assert outcomes == {(True, True), (False, False)}
 
 
 @pytest.mark.parametrize(

@@ -58,6 +58,10 @@ class Quorum(NamedTuple):
     earlier_lists: tuple[EarlierList, ...] = ()
     live_ids: frozenset[int] = frozenset()
     """The voters that could take a task at the start of the attempt. If empty, it is unknown."""
+    required_count_after_evictions: int = 0
+    """`required_count` if the operator evicts all absent members. Those that moved still count."""
+    total_count: int = 0
+    """The live workers and all members, without the limit of `member_count`."""
 
     @property
     def majority_count(self) -> int:
@@ -89,11 +93,13 @@ class Quorum(NamedTuple):
 
     def describe_shortage(self, worker_ids: Iterable[int], state: str) -> str:
         """Return the cause of a stall in which only `worker_ids` are in `state`."""
+        count, remedy = self.count_votes(worker_ids), "lower verification.min_live_workers"
+        if count >= self.required_count_after_evictions:  # An eviction cannot be undone.
+            remedy = f"evict the departed members or {remedy}"
         return (
-            f"too few workers to check each other: {self.count_votes(worker_ids)} of "
-            f"{self.member_count} members {state}, and a step needs {self.required_count}. Restart "
-            "or add workers, or run a trusted worker. Only if you trust the remaining ones, evict "
-            "the departed members or lower verification.min_live_workers"
+            f"too few workers to check each other: {count} of {self.member_count} members {state}, "
+            f"and a step needs {self.required_count}. Restart or add workers, or run a trusted "
+            f"worker. Only if you trust the remaining ones, {remedy}"
         )
 
 
@@ -114,16 +120,28 @@ def select_quorum(
     """Return the quorum of `assigned_ids`. The other members have moved to another stage."""
     live_ids, connected_ids = live_ids & assigned_ids, connected_ids & assigned_ids
     member_ids = {member.worker_id for member in members}
-    # Turnover and slow newcomers add voters without raising the attendance. They raise the quorum
-    # only to `SAFE_QUORUM_SIZE`, or every long run would stall.
     # A newcomer that connects during the attempt has not raised the quorum, so it has no vote.
     voter_ids = frozenset(member_ids & assigned_ids | live_ids)
-    member_count = max(count_members(members), min(len(voter_ids), MAX_SAFE_MEMBER_COUNT))
-    full = compute_quorum(member_count, len(connected_ids), config)._replace(
-        voter_ids=voter_ids, live_ids=frozenset(live_ids)
+    remaining = membership.remove_members(members, assigned_ids - live_ids)
+    lowest = compute_quorum(_count_voters(remaining, live_ids), 0, config)
+    full = compute_quorum(_count_voters(members, live_ids), len(connected_ids), config)._replace(
+        voter_ids=voter_ids,
+        live_ids=frozenset(live_ids),
+        required_count_after_evictions=lowest.required_count,
+        total_count=len(member_ids | live_ids),
     )
     attendance_size = _compute_size(max(count_members(members), len(connected_ids)))
     return _add_earlier_lists(full, members, live_ids, attendance_size, config)
+
+
+def _count_voters(members: Sequence[Member], live_ids: Set[int]) -> int:
+    """A member that has moved counts like an absent one.
+
+    Turnover and slow newcomers add voters without raising the attendance. They raise the quorum
+    only to `SAFE_QUORUM_SIZE`, or every long run would stall.
+    """
+    total_count = len({member.worker_id for member in members} | live_ids)
+    return max(count_members(members), min(total_count, MAX_SAFE_MEMBER_COUNT))
 
 
 def _add_earlier_lists(

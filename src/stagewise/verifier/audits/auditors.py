@@ -150,8 +150,7 @@ class Auditors:
 
     def can_replace_auditors(self, vote: Vote) -> bool:
         """Return whether the claimant and any auditors of `vote` include an honest worker."""
-        quorum = self.quorum
-        member_count = max(quorum.member_count, len(quorum.voter_ids or self._pool.links))
+        member_count = max(self.quorum.member_count, self.quorum.total_count)
         return member_count <= MAX_SAFE_MEMBER_COUNT and vote.auditor_count >= SAFE_QUORUM_SIZE - 1
 
     def find_link(self, worker_id: int) -> WorkerLink | None:
