@@ -16,7 +16,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - No case may exist to retest a false reviewer, and wrong reviews of released weights give no strike.
 - After a fault, the quorum's audit of a strike's operands may time out on slow links, which loses the strike.
 - A saturated verifier link gave 3 of 18 honest workers timeouts, in one run without a control.
-- The checksum underestimates its noise for very unequal gains or a massive embedding channel. Such a checkpoint had 3 refusals in 15 steps.
 - An error in one slice of an audit is reported as `unexpected_message`, which hides its cause.
 - Emulated devices charge no time for audits that arrive in parts.
 - The task with known losses does not count against `max_share_size`. A claimant's own repetition may wait for a busy colluder.

@@ -11,7 +11,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.detection.uploads.magnitude import measure_upload
 from stagewise.model.initialization import create_initial_weights
-from stagewise.model.parameters import EMBEDDING_NAME
+from stagewise.model.parameters import EMBEDDING_NAME, Role
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -172,3 +172,21 @@ def test_true_gradient_with_a_massive_inner_channel_is_confirmed(codec_name):
     batch = pipeline.run_batch(Sampler(config).get_samples(range(SHARE_SIZE)))[1]
     gradient = batch.compute_gradient(range(SHARE_SIZE))
     assert batch.evaluate_upload(gradient, SHARE_SIZE, codec_name) is None
+
+
+@pytest.mark.parametrize("hidden_size", [64, 256])
+def test_noise_model_holds_for_very_unequal_gains(hidden_size):
+    config = RunConfig(model=msgspec.structs.replace(MODEL, hidden_size=hidden_size))
+    pipeline, generator = Pipeline(config), np.random.default_rng(0)
+    for layout, state in zip(pipeline.layouts, pipeline._states, strict=True):
+        for name, tensor in layout.split(state.replica).items():
+            if layout.parameters[name].role is Role.NORM_GAIN:
+                tensor.numpy()[:] = generator.lognormal(0, 2, hidden_size)
+    for batch in pipeline.run_batch(Sampler(config).get_samples(range(SHARE_SIZE))):
+        gradient = batch.compute_gradient(range(SHARE_SIZE))
+        coarsest_name = list_checkable_codecs(batch.codecs.layout)[0]
+        for seed in range(3):
+            flag = batch.evaluate_upload(gradient, SHARE_SIZE, coarsest_name, seed)
+            assert not (flag and flag.is_violation)
+            assert batch.evaluate_upload(gradient, SHARE_SIZE, "int8", seed) is None
+        assert batch.evaluate_upload(2 * gradient, SHARE_SIZE, "int8").is_violation

@@ -69,11 +69,20 @@ class SlopeFit(NamedTuple):
 
 
 class _Side(NamedTuple):
-    """One side of the identity, as matrices [channels, channels]."""
+    """The hand-offs' side of the identity, as matrices [channels, channels]."""
 
     product: np.ndarray
     covariance: np.ndarray
     """Of the noise in a column of `product`."""
+
+
+class _Noise(NamedTuple):
+    """Independent columns of noise in the upload's side, from the matrices behind one norm."""
+
+    covariance: np.ndarray
+    """[channels, channels]: that of a column whose factor is 1."""
+    column_factors: np.ndarray
+    """[channels]: the identity divides each column by the norm's gain, and its noise too."""
 
 
 def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
@@ -148,18 +157,20 @@ class UploadChecksum:
     ) -> SlopeFit:
         """Return the whitened regression. It is NaN if a side is not finite, or has no signal."""
         hand_offs, dither = self._sum_hand_offs(inputs, outputs, output_gradients, input_gradients)
-        upload, is_usable = self._sum_upload(decoder)
-        matrices = np.array([*hand_offs, *upload, dither])[:, is_usable][:, :, is_usable]
+        upload, noises, is_usable = self._sum_upload(decoder)
+        matrices = np.array([*hand_offs, dither, upload, *(item.covariance for item in noises)])
+        matrices = matrices[:, is_usable][:, :, is_usable]
         if not (matrices.size and np.isfinite(matrices).all()):
             return SlopeFit(*[math.nan] * len(SlopeFit._fields))
-        expected, rounding_covariance, actual, upload_covariance, dither_covariance = matrices
+        expected, rounding_covariance, dither_covariance, actual = matrices[:4]
         noise_fraction = codec_error**2 / (1 + codec_error**2) + ARITHMETIC_VARIANCE
-        # In this basis, the entries of the antisymmetric noise are uncorrelated.
-        eigenvalues, basis = np.linalg.eigh(
-            rounding_covariance + dither_covariance + noise_fraction * upload_covariance
+        factors = [noise_fraction * item.column_factors[is_usable] for item in noises]
+        basis, variances = _diagonalize_noise(
+            np.array([rounding_covariance + dither_covariance, *matrices[4:]]),
+            np.array([np.ones(len(expected)), *factors]),
         )
-        variances = eigenvalues + eigenvalues.sum() / self._channel_count**2
-        weights = (variances[:, None] + variances) ** -0.5
+        variances += variances.sum(0) / self._channel_count**2
+        weights = (variances + variances.T) ** -0.5
         expected, actual = (
             basis.T @ (product - product.T) @ basis * weights for product in (expected, actual)
         )
@@ -220,20 +231,22 @@ class UploadChecksum:
                 dither += terms.T @ terms
         return _Side(product, covariance), dither
 
-    def _sum_upload(self, decoder: GradientDecoder) -> tuple[_Side, np.ndarray]:
-        """Return the upload's side, and whether each channel's gains are large enough.
+    def _sum_upload(self, decoder: GradientDecoder) -> tuple[np.ndarray, list[_Noise], np.ndarray]:
+        """Return the upload's side, its noise, and whether each channel's gains are large enough.
 
-        The covariance is that of noise as large as the upload. The codec spreads the noise of a
-        massive value over its whole block, so each value has the mean energy of its block.
+        The noise is as large as the upload. The codec spreads the noise of a massive value over
+        its whole block, so each value has the mean energy of its block.
         """
-        product, covariance = np.zeros((2, self._channel_count, self._channel_count))
+        product = np.zeros((self._channel_count, self._channel_count))
         gains = unit_gains = np.ones(self._channel_count, np.float32)
+        noises = [noise := _Noise(np.zeros_like(product), unit_gains)]
         is_usable, stop = unit_gains > 0, 0
         for name, role, shape in self._layout.parameters.values():
             start, stop = stop, stop + math.prod(shape)
             weights = self._weights[name]
             if role is Role.NORM_GAIN:
                 gains = weights
+                noises.append(noise := _Noise(np.zeros_like(product), 1 / np.square(gains)))
                 is_usable &= np.abs(gains) > MIN_RELATIVE_GAIN * np.abs(gains).mean()
                 continue
             if len(shape) == 1:  # Such as a query's bias, which the rotation leaves unchanged.
@@ -241,12 +254,13 @@ class UploadChecksum:
             if role is Role.OUTPUT_PROJECTION:
                 rows, energies = self._decode_channel_rows(decoder, start, shape[1])
                 gradient, energies, gains = rows.T, energies.mean(0), unit_gains
+                noise = noises[0]
             else:
                 gradient, energies = self._decode_channel_columns(decoder, start, shape)
             terms = weights * np.sqrt(energies)[:, None]
             product += weights.T @ gradient * (gains[:, None] / gains)
-            covariance += terms.T @ terms * (np.outer(gains, gains) / np.square(gains).mean())
-        return _Side(product, covariance), is_usable
+            noise.covariance[:] += terms.T @ terms * np.outer(gains, gains)
+        return product, noises, is_usable
 
     def _decode_channel_columns(
         self, decoder: GradientDecoder, start: int, shape: tuple[int, ...]
@@ -282,6 +296,15 @@ class UploadChecksum:
         """Return the selected channels of all tokens, as [tokens, channels]."""
         values = decode_channels(self._codecs.hand_off, payloads, self._channels)
         return values.reshape(-1, self._channel_count)
+
+
+def _diagonalize_noise(
+    covariances: np.ndarray, column_factors: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return a basis that decorrelates a sum of `_Noise`, and the variance of each entry in it."""
+    _, basis = np.linalg.eigh(np.tensordot(column_factors.mean(1), covariances, 1))
+    row_variances = np.abs((covariances @ basis * basis).sum(1))
+    return basis, row_variances.T @ (column_factors @ np.square(basis))
 
 
 def _estimate_rounding_covariance(exact: np.ndarray, rounded: np.ndarray) -> np.ndarray:
