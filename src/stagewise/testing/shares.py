@@ -131,7 +131,9 @@ class Pipeline:
     def apply_batch(self, batches: list[StageBatch]) -> None:
         """Run one optimizer step on a result of `run_batch`."""
         count = len(batches[0].inputs)
-        gradients = [batch.compute_gradient(range(count)).flatten() / count for batch in batches]
+        gradients = [
+            item.executor.compute_weight_gradient(range(count)) / count for item in batches
+        ]
         norm = torch.stack([gradient.norm() for gradient in gradients]).norm().item()
         self._states = [
             apply_gradient(state, layout, self._config, gradient, norm).state
