@@ -108,6 +108,10 @@ Superseded by [One state machine for workers](worker-states.md):
 - [Forgeries with an honest twin (not fixed)](forgeries-with-an-honest-twin.md)
 - [A hostile neighbour escalates an honest stage (open)](neighbour-escalates-an-honest-stage.md)
 - [An honest run of a wide, shallow model never committed step 0](wide-last-stage.md)
+- [The statistics on every shape](shape-sweep.md)
+- [Honest losses were violations in the first steps of wide, shallow models](losses-of-a-dominant-last-stage.md)
+- [Honest uploads violated the checksum if a norm's gains were very unequal](checksum-under-unequal-gains.md)
+- [Only a rollback ended a stall on honest results](baseline-waiver.md)
 
 Release 0.6.0:
 
@@ -203,6 +207,8 @@ Superseded by [One state machine for workers](worker-states.md):
 
 ## Quorums and membership
 
+- [After turnover, a move lowered the donor's quorum](move-lowers-the-donors-quorum.md)
+- [The status advised evictions that could not end a stall](remedies-of-a-quorum-stall.md)
 - [Faked shortages repeated the draw of the moves (narrowed, still open)](faked-shortages-repeated-the-draw.md)
 - [A stage's first members were a quorum](first-members-are-a-quorum.md)
 - [A new leader moved live workers to balance departed ones](new-leader-counted-past-workers.md)

@@ -35,7 +35,7 @@ Every honest test case recovered, and `extreme/3246` ran all 140 steps, where it
 
 The verifier knows the answer only for degenerate inputs, which a worker recognizes. Every other check without a pass is a set of linear constraints on the
 upload, which has far more values than constraints. So each appeal that ends the honest stall also admits an attack that is refused without it.
-The probe at step 0 was removed for the same reason. The repair remains `stagewise rollback`.
+The probe at step 0 was removed for the same reason. The repair was `stagewise rollback`, and is now [a waiver](baseline-waiver.md).
 
 ## Step 1 of a checkpoint
 

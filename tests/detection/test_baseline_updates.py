@@ -58,6 +58,17 @@ def run_until_baseline_is_outdated(
         harness.run_steps(step_count + 1)
 
 
+def shift_untrained_center(monkeypatch, name):
+    predict_centers = getattr(inspector_module, name)
+
+    def shift_first_center(*arguments):
+        centers = predict_centers(*arguments)
+        centers[0] += 3
+        return centers
+
+    monkeypatch.setattr(inspector_module, name, shift_first_center)
+
+
 @HAND_OFF_CASES
 def test_honest_run_recovers_from_an_outdated_baseline(monkeypatch, stage_index, is_forward):
     with create_harness(*SMALL_STAGES) as harness:
@@ -159,14 +170,7 @@ def test_honest_run_recovers_from_a_change_that_looks_like_an_attack(
 )
 @pytest.mark.parametrize("name", ["predict_untrained_centers", "predict_untrained_loss_centers"])
 def test_honest_run_recovers_from_a_step_0_that_looks_like_an_attack(monkeypatch, name):
-    predict_centers = getattr(inspector_module, name)
-
-    def shift_first_center(*arguments):
-        centers = predict_centers(*arguments)
-        centers[0] += 3
-        return centers
-
-    monkeypatch.setattr(inspector_module, name, shift_first_center)
+    shift_untrained_center(monkeypatch, name)
     with create_harness(*SMALL_STAGES) as harness:
         harness.run_steps(3, max_refusal_count=5)
         assert harness.totals.attempt_count > harness.totals.step_count == 3

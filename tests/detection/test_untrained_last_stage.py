@@ -1,7 +1,11 @@
-"""At step 0, the last stage's layers can add more than the norm of its input."""
+"""In the first steps, the last stage's layers can add more than the norm of its input."""
 
 import pytest
 
+from stagewise.config import ModelConfig, OptimizerConfig, RunConfig, TrainingConfig
+from stagewise.data.sampler import Sampler
+from stagewise.detection.detector import StageDetector
+from stagewise.testing.shares import Pipeline
 from tests.testing.harness_runs import create_harness
 
 
@@ -20,6 +24,37 @@ def create_shaped_harness(hidden_size, intermediate_size, sequence_length, layer
 def test_p9_wide_shallow_model_commits_its_first_step(shape):
     with create_shaped_harness(*shape) as harness:
         assert harness.run_attempt(), harness.totals.refusal_causes
+
+
+@pytest.mark.parametrize(
+    ("model", "optimizer", "seed"),
+    [
+        ({"hidden_size": 4096, "intermediate_size": 64, "head_count": 1}, {}, 0),
+        (
+            {"hidden_size": 256, "intermediate_size": 512},
+            {"name": "adamw", "learning_rate": 0.01},
+            22,
+        ),
+    ],
+    ids=["step_0", "step_1"],
+)
+def test_p9_losses_that_the_last_stage_dominates_are_no_violations(model, optimizer, seed):
+    shape = {"stage_count": 2, "layer_count": 2, "stage_layer_counts": (0, 2), "head_size": 64}
+    config = RunConfig(
+        model=ModelConfig(**shape, **model, sequence_length=128),
+        optimizer=OptimizerConfig(**optimizer, warmup_steps=20),
+        training=TrainingConfig(seed=seed),
+    )
+    pipeline, sampler = Pipeline(config), Sampler(config)
+    detector = StageDetector(pipeline.layouts[1], config, b"secret", None)
+    for step in range(1 + bool(optimizer)):
+        batches = pipeline.run_batch(sampler.get_samples([2 * step, 2 * step + 1]))
+        inspector = detector.begin_attempt(step, step, batches[1].replica)
+        forward, backward = batches[1].observe_results(inspector, [0, 1])
+        assert not any(flag.is_violation for flag in inspector.find_flags(forward, True).values())
+        detector.end_attempt(inspector, forward, backward)
+        if optimizer:
+            pipeline.apply_batch(batches)
 
 
 class DoubledLosses:

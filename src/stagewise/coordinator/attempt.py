@@ -288,6 +288,12 @@ class Attempt:
         if (problem := next(filter(None, problems), None)) is not None:
             return Stall(stall.stage_index, f"{stall.cause}: {problem}")
         cause = f"{stall.cause}, and its workers share the anomaly. {REPAIR_ADVICE}"
+        if indices := [index for index, item in enumerate(replies) if item.has_baseline_violation]:
+            options = " ".join(f"--waive-baseline {index}" for index in indices)
+            cause += (
+                ". If you trust them, as after a spike or a change of the data, "
+                f"`stagewise resume {options}` accepts their results for this step"
+            )
         return Stall(stall.stage_index, DIVERGENCE_PREFIX + cause)
 
     def find_stall(self, reports: Sequence[StageReport | None]) -> Stall | None:

@@ -23,6 +23,7 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.invitations import RecordInvitations
 from stagewise.protocol.records import (
     OPERATOR_CHECK,
+    BaselineWaiver,
     CheckpointPin,
     EvictionDecision,
     Evidence,
@@ -50,6 +51,7 @@ from stagewise.protocol.status import (
     Stall,
     StartRun,
     VerifiersAdded,
+    WaiveBaselines,
 )
 from stagewise.protocol.storage import GetCoordinatorStatus, GetLedgerState, LedgerPosition
 from stagewise.storage.election import RecordsLostError
@@ -281,6 +283,8 @@ class Coordinator:
             return self._read_current_state(message)
         if isinstance(message, SetPaused):
             return self._append_record(Pause(message.is_paused))
+        if isinstance(message, WaiveBaselines):
+            return self._append_record(BaselineWaiver(message.step, message.stage_indices))
         if isinstance(message, ChangeSettings):
             return _change_settings(self._leader, connection, message)
         if isinstance(message, RequestRollback):

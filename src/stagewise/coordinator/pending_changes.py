@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import (
+    BaselineWaiver,
     CheckpointPin,
     Epoch,
     Eviction,
@@ -25,6 +26,7 @@ from stagewise.protocol.status import (
     RevokeInvitations,
     SetPaused,
     SetPinned,
+    WaiveBaselines,
 )
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import list_removed_verifiers
@@ -49,6 +51,8 @@ def _describe_change(change: Record | Message, state: LedgerState) -> str | None
             return f"revision {change.values.get(REVISION_KEY, 0)} of the settings"
         case Pause() | SetPaused():
             return "a pause" if change.is_paused else "the end of a pause"
+        case BaselineWaiver() | WaiveBaselines():
+            return f"a waiver of baselines for step {change.step}"
         case CheckpointPin() | SetPinned():
             return (
                 f"the {'pinning' if change.is_pinned else 'unpinning'} of step {change.step_count}"

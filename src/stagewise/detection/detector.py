@@ -37,6 +37,8 @@ class StageDetector:
         """The workers whose eviction is durable."""
         self.attempt_number = 0
         """Of the newest attempt that has opened."""
+        self.is_baseline_waived = False
+        """See `protocol.records.BaselineWaiver`."""
 
     def begin_attempt(self, attempt_number: int, version: int, replica: Tensor) -> Inspector:
         """Freeze the baselines for an attempt on the weights of `version`."""
@@ -44,7 +46,7 @@ class StageDetector:
         self.attempt_number = max(self.attempt_number, attempt_number)
         is_untrained = self._layout.model.checkpoint is None and version == 0
         operands = (self._secret, replica, self.state.baselines, is_untrained)
-        return Inspector(self._layout, self._hand_off_codec, *operands)
+        return Inspector(self._layout, self._hand_off_codec, *operands, self.is_baseline_waived)
 
     def end_attempt(
         self, inspector: Inspector, forward: list[Observation], backward: list[Observation]

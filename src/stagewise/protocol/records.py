@@ -345,6 +345,13 @@ class Rollback(Record, frozen=True):
     unix_time: float
 
 
+class BaselineWaiver(Record, frozen=True):
+    """Until `step` commits, the baseline rule of these stages finds outliers, and no violations."""
+
+    step: int
+    stage_indices: tuple[int, ...]
+
+
 class CheckpointPin(Record, frozen=True):
     """The operator pinned or unpinned a step. It may be one that the run has yet to reach."""
 
@@ -438,6 +445,7 @@ AnyRecord = (
     | Revocation
     | Restore
     | Rollback
+    | BaselineWaiver
     | CheckpointPin
     | Rebalance
     | Strikes

@@ -246,8 +246,16 @@ class SetPinned(Message, frozen=True):
     is_pinned: bool
 
 
+class WaiveBaselines(Message, frozen=True):
+    """Operator to coordinator. The reply follows the durable `BaselineWaiver` record."""
+
+    step: int
+    stage_indices: tuple[int, ...]
+
+
 ChangeRequest = (
     SetPaused
+    | WaiveBaselines
     | SetPinned
     | RevokeInvitations
     | EvictWorker

@@ -173,6 +173,8 @@ class Aborted(Message, frozen=True):
     eviction_decisions: list[EvictionDecision]
     problem: str | None = None
     """What the stage's workers did wrong in the attempt, if anything."""
+    has_baseline_violation: bool = False
+    """Whether a `BaselineWaiver` would have let an untainted violation pass."""
 
 
 class Poll(Message, frozen=True):

@@ -174,6 +174,8 @@ class LedgerContents(msgspec.Struct):
     """The committed steps that rollbacks have removed."""
     stale_detectors: list[BlobId | None] = []
     """`detectors` at the last rollback. Their baselines describe discarded weights."""
+    waived_stage_indices: set[int] = set()
+    """Of the `BaselineWaiver` records since the last commit or rollback."""
     routes: dict[int, BlobId] = {}
     """The retained routes, by step."""
     recent_steps: list[StepSummary] = []

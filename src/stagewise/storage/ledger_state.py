@@ -16,6 +16,7 @@ from stagewise.protocol.inheritance import Inheritance, decode_inheritance
 from stagewise.protocol.invitation_ids import expand_ids
 from stagewise.protocol.records import (
     Assignment,
+    BaselineWaiver,
     BlobId,
     CheckpointPin,
     Commit,
@@ -148,6 +149,8 @@ class LedgerState(LedgerContents):
                     self.evicted_invitation_ids |= evicted_ids
             case Rollback():
                 self._apply_rollback(record.step_count)
+            case BaselineWaiver():
+                self.waived_stage_indices.update(record.stage_indices)
             case CheckpointPin():
                 self._apply_pin(record.step_count, record.is_pinned)
             case Restore():
@@ -164,6 +167,8 @@ class LedgerState(LedgerContents):
                     self.verifiers, self.topology = record.verifiers, Topology()
         if isinstance(record, Restore | Commit) or self._is_operator_change(record):
             self.is_restore_unused = isinstance(record, Restore)
+        if isinstance(record, Commit | Rollback | Restore):
+            self.waived_stage_indices = set()
         if isinstance(record, Rollback | Restore) or record == Pause(False):
             self.resumed_step = self.committed_step_count
         self.length += 1

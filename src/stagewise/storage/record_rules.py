@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from stagewise.protocol.records import (
     Assignment,
     AttemptId,
+    BaselineWaiver,
     BlobId,
     CheckpointPin,
     Commit,
@@ -79,6 +80,8 @@ def validate_record(state: LedgerContents, record: Record) -> None:
                 _validate_new_blob(state, blob_id)
         case Rollback():
             _validate_rollback(state, record)
+        case BaselineWaiver():
+            _validate_waiver(state, record)
         case CheckpointPin():
             _validate_pin(state, record)
         case Settings():
@@ -189,6 +192,16 @@ def _validate_rollback(state: LedgerContents, record: Rollback) -> None:
         raise RecordError(
             f"step {record.step_count} is not among the retained earlier steps, {earlier}"
         )
+
+
+def _validate_waiver(state: LedgerContents, record: BaselineWaiver) -> None:
+    if record.step != state.committed_step_count:
+        raise RecordError(
+            f"the waiver is for step {record.step}, but the next is {state.committed_step_count}"
+        )
+    for stage_index in record.stage_indices:
+        if stage_index not in range(len(state.stages)):
+            raise RecordError(f"stage {stage_index} is not between 0 and {len(state.stages) - 1}")
 
 
 def _validate_pin(state: LedgerContents, record: CheckpointPin) -> None:

@@ -157,7 +157,7 @@ class Stage:
 
     async def abort_attempt(self, request: Abort, ledger: LedgerState) -> Aborted:
         """Store the strikes that explain a refusal, so that the next attempt can succeed."""
-        problem = None
+        problem, has_violation = None, False
         if (attempt := self._attempts.get(request.attempt)) is not None:
             attempt.reduction.uploads.escalate_violations(set(request.tainted))
             try:
@@ -165,6 +165,7 @@ class Stage:
                     problem = await attempt.find_problem(set(request.tainted))
             except RelayError as error:
                 problem = error.detail
+            has_violation = attempt.has_baseline_violation(set(request.tainted))
             self._undecided_count = max(self._undecided_count, attempt.auditors.undecided_count)
         self.workers.pool.violators.record_refusal(request.attempt.number, request.tainted)
         self.workers.allow_settling()
@@ -172,7 +173,7 @@ class Stage:
         backup = ledger.placements[request.stage_index].backup
         blob_id = await self._storage.store_detector(request.attempt, detector_state, backup)
         self._stored_detector = blob_id
-        return Aborted(blob_id, self._detector.get_eviction_decisions(), problem)
+        return Aborted(blob_id, self._detector.get_eviction_decisions(), problem, has_violation)
 
     def follow_ledger(self, ledger: LedgerState) -> bool:
         """Adopt what the ledger confirms. Return False if the stage must be loaded anew."""
@@ -187,6 +188,7 @@ class Stage:
             return False
         self._confirmed_detector = ledger.detectors[stage_index]
         self._detector.follow_ledger(ledger.attempt_count, ledger.evictions)
+        self._detector.is_baseline_waived = stage_index in ledger.waived_stage_indices
         eligible_ids = ledger.eligible_worker_ids[stage_index]
         self.workers.pool.strikes.adopt_records(ledger.worker_records, eligible_ids)
         self.workers.disconnect_ineligible(eligible_ids)

@@ -33,6 +33,7 @@ from stagewise.detection.hand_offs.features import (
 )
 from stagewise.detection.hand_offs.losses import (
     LossFeature,
+    adapt_to_shape,
     compute_loss_widenings,
     find_impossible_losses,
     measure_losses,
@@ -71,13 +72,15 @@ class Inspector:
         replica: Tensor | Tables,
         baselines: tuple[Baseline, Baseline],
         is_untrained: bool,
+        is_waived: bool = False,
     ) -> None:
         """`baselines` are forward and backward. `is_untrained`: the weights are still random.
 
-        With `Tables` in place of the replica, it can only observe.
+        With `is_waived`, the baseline rule finds only outliers. With `Tables` in place of the
+        replica, it can only observe.
         """
         self._layout, self.baselines, self._is_untrained = layout, baselines, is_untrained
-        self.secret = secret
+        self.secret, self._is_waived = secret, is_waived
         self._sketcher: Sketcher | Tensor | Tables = replica
         """The replica, until `load_sketcher` has copied what it needs."""
         self._weight_sample = (
@@ -164,13 +167,18 @@ class Inspector:
         row_flags = find_cohort_outliers(features, worker_ids, thresholds)
         statistics, weight_change = self._select_statistics(features, worker_ids, is_forward)
         if statistics is not None and weight_change < 1:
-            is_loss = self._layout.is_last and is_forward
-            compute = compute_loss_widenings if is_loss else compute_widenings
+            if self._layout.is_last and is_forward:
+                widenings = compute_loss_widenings(features, statistics)
+                statistics, shape_widening = adapt_to_shape(self._layout.model, statistics)
+                widenings += shape_widening
+            else:
+                widenings = compute_widenings(features, statistics)
             # New weights and new data each scale a feature, so their factors multiply.
-            widenings = (1 + weight_change) * (1 + compute(features, statistics)) - 1
-            row_flags |= find_baseline_flags(
-                features, worker_ids, statistics, widenings, thresholds
-            )
+            widenings = (1 + weight_change) * (1 + widenings) - 1
+            found = find_baseline_flags(features, worker_ids, statistics, widenings, thresholds)
+            for row, flag in found.items():
+                is_violation = flag.is_violation and not self._is_waived
+                row_flags[row] = Flag(is_violation, flag.detail, is_waivable=is_violation)
         return flags | {measured[row].microbatch: flag for row, flag in row_flags.items()}
 
     def update_baseline(

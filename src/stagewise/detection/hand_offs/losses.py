@@ -24,6 +24,8 @@ MIN_BASELINE_CORRELATION = 0.3
 """Below this, the alignments say too little about the losses for the baseline rule."""
 MIN_BASELINE_LOSS = math.log(2)
 """Below this, the softmax saturates, and a loss is no longer linear in the label's logit."""
+MAX_SHAPE_WIDENING = 3.0
+"""A doubled loss at step 0 stays beyond the threshold."""
 
 
 class LossFeature(IntEnum):
@@ -91,6 +93,20 @@ def compute_loss_widenings(features: np.ndarray, baseline: Statistics) -> np.nda
     logit_deviations = np.exp(np.maximum(features, centers)[:, LossFeature.ALIGNMENT_DEVIATION])
     label_counts = np.minimum(features, centers)[:, LossFeature.LABEL_COUNT]
     return (1.5 + 3 * logit_deviations) * distances**2 + (10 / label_counts) ** 2
+
+
+def adapt_to_shape(model: ModelConfig, baseline: Statistics) -> tuple[Statistics, float]:
+    """Return the baseline and a further widening, if the last stage can add more than its input.
+
+    The alignments then miss most of each logit. One step can change that part by nats, and the
+    correlation from 0.7 to -0.5.
+    """
+    centers = baseline.centers.copy()
+    input_fraction = compute_min_input_fraction(model, centers[LossFeature.INPUT_SIZE])
+    if input_fraction < MIN_BASELINE_CORRELATION:
+        centers[LossFeature.CORRELATION] = math.nan
+    widening = MAX_SHAPE_WIDENING * max(0.0, 1 - 2 * input_fraction**2)
+    return Statistics(centers, baseline.spreads), widening
 
 
 def predict_untrained_loss_centers(medians: np.ndarray, model: ModelConfig) -> np.ndarray:

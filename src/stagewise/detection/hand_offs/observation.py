@@ -16,6 +16,8 @@ class Flag(NamedTuple):
     """Whether an upload deviates, as opposed to a checksum that is too noisy to confirm it."""
     is_advisory: bool = False
     """Whether the upload passes, and only needs `detection.uploads.escalation`."""
+    is_waivable: bool = False
+    """Whether it is a violation of the baseline rule, which the operator can waive."""
 
 
 @dataclass(slots=True, eq=False)

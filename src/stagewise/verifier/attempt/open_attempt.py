@@ -64,6 +64,14 @@ class OpenAttempt:
             return "the baseline of the statistics was outdated, and its thresholds are now wider"
         return self.auditors.problem
 
+    def has_baseline_violation(self, tainted: Container[int]) -> bool:
+        return any(
+            result.flag.is_waivable
+            for key, work in self.shares.work_items.items()
+            for result in work.results.values()
+            if result.flag and key not in tainted
+        )
+
     def update_baselines(self, clean: list[int]) -> None:
         """Fold the microbatches that are confirmed everywhere into the detector, at most once.
 
