@@ -101,7 +101,7 @@ class SyntheticEngine:
         if request.result_format is ResultFormat.DIGEST:
             payload = hash_zeros(size)
         elif request.result_format is ResultFormat.RESIDUAL:
-            payload = create_zeros(self._result_size)
+            payload = create_zeros(min(size, self._result_size))
         return messages.Tensors([payload] * len(request.microbatches))
 
     def _run_audit(self, request: messages.Audit) -> tuple[float, Message]:
