@@ -122,6 +122,14 @@ def test_overestimated_uplink_raises_neither_its_own_bits_nor_its_peers_far():
     assert choose_bits(model, links[0]) == pytest.approx(BUDGET_BITS, abs=0.35)
 
 
+def test_stage_whose_uplinks_are_all_overestimated_sends_at_most_twice_the_budget():
+    links = dict(enumerate([create_link(125e6)] * 16))
+    model = create_model(links)
+    model.typical_uplink = 4e5
+    model.set_upload_budget(links.values(), free_seconds=0.05)
+    assert BUDGET_BITS < choose_bits(model, links[0]) <= 2 * BUDGET_BITS
+
+
 def test_slow_replies_shrink_a_share_unless_most_workers_are_as_slow():
     seconds = 2 * CODECS.hand_off_size / create_link().uplink
     links = create_links(hand_off_seconds=seconds)

@@ -27,6 +27,8 @@ TIME_SAMPLE_COUNT = 4
 OVERHEAD_TOLERANCE = 3.0
 # Shorter transfers count as equal: the worker's computation takes as long.
 MIN_BUSY_SECONDS = 0.003
+MAX_STAGE_RATIO = 1.5
+"""To the typical uplink. A faster stage sends no more bits: all its estimates can be too high."""
 POOLED_FRACTION = 0.8
 """The part of an audited upload's size that follows the stage's uplinks, and not its claimant's."""
 
@@ -78,7 +80,7 @@ class CapacityModel:
         self._mean_share_size = self._microbatch_count / len(selected)
         self._result_seconds = self._compute_result_size(self._mean_share_size) / uplink
         self.upload_budget_seconds = max(seconds, free_seconds)
-        self._reference_uplink = max(uplink, self._mean_uplink)
+        self._reference_uplink = min(max(uplink, self._mean_uplink), MAX_STAGE_RATIO * uplink)
 
     def choose_gradient_codec(self, link: LinkTiming, share_size: int, is_shared: bool) -> str:
         """Return the codec that fills the time which the results have left.
