@@ -54,9 +54,6 @@ def test_hostile_tenth_in_one_stage_takes_at_most_a_fifth_of_what_the_others_ach
     assert measure_goodput("withheld_uploads", **links) >= MIN_GOODPUT_FRACTION * honest_goodput
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the stage loses the capacity of its fastest uplinks"
-)
 def test_hostile_tenth_of_the_run_in_one_stage_takes_at_most_a_fifth_of_the_goodput():
     assert_goodput_remains("withheld_uploads", attacker_count=2, uplink_decay=0.8)
 

@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.framing import FrameKind, encode_control_frame
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
@@ -101,7 +99,6 @@ def test_p9_auditor_with_a_long_link_sample_is_not_drawn(monkeypatch):
     assert len(samples) > 1 and max(intervals) < 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its delays add up too slowly")
 def test_p9_contributor_that_delays_each_part_takes_at_most_a_fifth_of_the_goodput(monkeypatch):
     """One worker in twenty attacks, and gets no failure."""
     execute_batch, attackers = Session._execute_batch, []
@@ -112,14 +109,18 @@ def test_p9_contributor_that_delays_each_part_takes_at_most_a_fifth_of_the_goodp
         return await execute_batch(session, batch)
 
     def measure_steps(is_attacked):
-        """Return the time of steps 33 to 56. An attack begins after step 20."""
+        """Return the mean time of steps 33 to 56. An attack begins after step 20."""
         with Harness(*create_settings("micro", 0, overrides, Scenario())) as harness:
             harness.run_steps(20)
             workers = harness.cluster.list_workers(1)
             worker = max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
             attackers[:] = [worker.attacker] * is_attacked
             harness.run_steps(32)
-            return sum(measure_commit_intervals(harness, lambda step_count: step_count == 24))
+            start_time, start_count = harness.virtual_seconds, harness.totals.step_count
+            harness.run_steps(56)  # Several steps can commit at once.
+            return (harness.virtual_seconds - start_time) / (
+                harness.totals.step_count - start_count
+            )
 
     monkeypatch.setattr(Session, "_execute_batch", delay_part)
     overrides = (

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from unittest import mock
 
 import msgspec
 import pytest
@@ -13,7 +14,10 @@ from stagewise.protocol.rate import RateEstimator
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.attempt.known_answers import KnownLosses
+from stagewise.verifier.attempt.rerouting import Rerouting
+from stagewise.verifier.relays.rates import SharedRateEstimator
 from stagewise.verifier.scheduling.link import Queue
+from stagewise.verifier.scheduling.pacing import Load
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.timing import LATENCY_SAMPLE_COUNT, RequestCost, RequestKind
 from stagewise.verifier.tasks import StageTasks
@@ -154,6 +158,39 @@ def test_known_losses_on_a_slowed_link_are_not_rerouted(harness, monkeypatch):
     monkeypatch.setattr(KnownLosses, "_request_losses", request_on_slow_link)
     harness.run_steps(3)
     assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
+
+
+@pytest.mark.parametrize(
+    ("downlink_seconds", "waited_seconds", "has_slowed_down"),
+    [(0.02, 0.0, False), (0.02, 1.0, False), (0.3, 0.0, True), (0.02, 5.0, True)],
+    ids=["device_limits", "one_late_reply", "downlink_limits", "no_reply"],
+)
+def test_link_has_slowed_down_only_if_its_queue_takes_longer_than_planned(
+    downlink_seconds, waited_seconds, has_slowed_down
+):
+    """The downlink has half of its planned rate, and 30 requests wait for the device."""
+    pool = create_pool()
+    shares, link = mock.Mock(pool=pool, active=pool.begin_attempt()), pool.links[0]
+    shares.tasks.codecs.hand_off_size = 0
+    rerouting, load = Rerouting(shares, 8), Load(downlink_seconds, device=0.1)
+    link.timing.set_declared_downlink(link.timing.downlink / 2)
+    link.pending.extend([mock.Mock(load=load)] * 30)
+    link.waited_seconds, link.compute_allowed_seconds = waited_seconds, lambda: 0.3
+    assert rerouting._has_slowed_down(link) == has_slowed_down
+
+
+def test_results_for_two_relays_do_not_halve_the_estimate_of_an_uplink():
+    async def estimate_uplink():
+        cost = RequestCost(RequestKind.FORWARD, reply_size=8000)
+        pending = [mock.Mock(cost=cost, is_relayed=True, relay_name="relay-0")]
+        estimator = SharedRateEstimator(pending)
+        estimator.add_sample(8000, 0.01)
+        pending.append(mock.Mock(cost=cost, is_relayed=True, relay_name="relay-1"))
+        for _ in range(16):
+            estimator.add_sample(8000, 0.019)
+        return estimator.bytes_per_second
+
+    assert asyncio.run(estimate_uplink()) == pytest.approx(8e5)
 
 
 def test_queued_hand_offs_do_not_lengthen_the_parts_of_an_upload():

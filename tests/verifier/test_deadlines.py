@@ -173,7 +173,8 @@ def test_p5_worker_with_frequent_short_pauses_keeps_its_work():
     assert selected_count >= 1600
 
 
-def test_audit_behind_a_slow_transfer_has_its_own_deadline():
+@pytest.mark.parametrize("part_count", [1, 100])
+def test_audit_behind_a_slow_transfer_has_its_own_deadline(part_count):
     """A link sample or the payload of a probe takes 100 s, and nine peers can audit instead."""
 
     async def measure_audit_wait():
@@ -181,7 +182,9 @@ def test_audit_behind_a_slow_transfer_has_its_own_deadline():
         lower_estimates(link)
         link.timing.planned_speed = link.timing.speed
         link.connection.call.return_value = asyncio.get_running_loop().create_future()
-        link.send_request(Done(), Done, RequestCost(RequestKind.TRANSFER, reply_size=10_000))
+        cost = RequestCost(RequestKind.TRANSFER, reply_size=10_000 // part_count)
+        for _ in range(part_count):
+            link.send_request(Done(), Done, cost)
         return await measure_wait(pool, AUDIT)
 
     pool = create_pool(is_selected=False)

@@ -1,24 +1,28 @@
 """The limits on the time that one slow or failing worker can cost."""
 
+import asyncio
 import math
 import random
 from collections import Counter
+from itertools import pairwise
 from unittest import mock
 
 import pytest
 
 from stagewise.detection.worker_states import Outcome
-from stagewise.protocol.base import RequestError
+from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import Audit, Operands, WeightsDelta
 from stagewise.verifier.attempt.shares import Shares
-from stagewise.verifier.audits.draw import draw_links
-from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.audits.draw import AuditForecast, draw_links, select_timely_links
+from stagewise.verifier.scheduling.link import Queue, WorkerLink
 from stagewise.verifier.scheduling.timing import (
     Peak,
     RequestCost,
     RequestKind,
 )
 from stagewise.verifier.upload_transfer import UploadTransfer
+from tests.verifier.test_link import RecordedLink
 from tests.verifier.test_pool import OpenPool
 
 
@@ -30,6 +34,54 @@ def test_one_long_flow_selects_no_slow_uplink():
     with mock.patch("stagewise.verifier.scheduling.selection.ROTATION_FRACTION", 0):
         pool.select_workers("replica")
     assert pool.selection.links.keys() == set(range(1, 10))
+
+
+@pytest.mark.parametrize("kind", [RequestKind.WEIGHTS, RequestKind.UPLOAD, RequestKind.TRANSFER])
+def test_fastest_uplink_is_not_selected_while_it_delays_a_request_of_each_step(kind):
+    """The delay is below a share's time on the slowest uplink, but each open attempt meets it."""
+    pool = OpenPool(worker_count=10)
+    size, timing = min(pool.upload_sizes.values()), pool.links[0].timing
+    for worker_id, link in pool.links.items():
+        link.connection.receive_bytes_per_second = size / (0.1 + 0.01 * worker_id)
+        link.timing.peaks[kind] = Peak(0.0, 1)
+    for _ in range(2):
+        pool.begin_attempt()
+    for _ in range(3):
+        timing.record_reply(RequestCost(kind), 0.03, 0.03, 0)
+    pool.select_workers("replica")
+    assert 0 not in pool.selection.links and 1 in pool.selection.links
+
+
+def test_optional_auditor_is_not_drawn_during_its_link_sample():
+    pool, cost = OpenPool(worker_count=4), RequestCost(RequestKind.TRANSFER, reply_size=500_000)
+    sampled, *others = links = list(pool.links.values())
+    sampled.pending.append(mock.Mock(cost=cost, has_deadline=False, uplink=math.inf))
+    assert select_timely_links(links, RequestCost(RequestKind.AUDIT), 0.05) == others
+
+
+def test_optional_auditor_is_not_drawn_if_it_delays_each_delta():
+    pool, cost = OpenPool(worker_count=4), RequestCost(RequestKind.WEIGHTS)
+    hostile, *others = links = list(pool.links.values())
+    for link in links:
+        link.timing.peaks[cost.kind] = Peak(0.0, 1)
+    pool.update_typical_overheads()
+    for _ in range(3):
+        hostile.timing.record_reply(cost, 1.0, 1.0, 0)
+    assert select_timely_links(links, RequestCost(RequestKind.AUDIT), 0.05) == others
+
+
+@pytest.mark.parametrize("verified_count", [1, 10])
+def test_unverified_workers_contribute_only_if_few_are_verified(verified_count):
+    pool = OpenPool(worker_count=20)
+    pool.add_strike(19)
+    for worker_id in range(verified_count, 19):
+        pool.add_failure(worker_id)
+    pool.select_workers("replica")
+    tasks = mock.Mock(pool=pool, host=mock.Mock(random=random.Random(0)))
+    shares = Shares(tasks, pool.begin_attempt())
+    sizes = Counter(shares.draw_link().worker_id for _ in range(100))
+    assert max(sizes.values()) <= 20 and 19 not in sizes
+    assert (max(sizes) >= verified_count) == (verified_count == 1)
 
 
 def count_draws(pool):
@@ -51,6 +103,21 @@ def test_worker_with_a_large_share_is_not_drawn():
     pool = OpenPool(worker_count=10)
     pool.typical_overheads.pass_seconds, pool.links[0].share_size = 0.01, 40
     assert count_draws(pool).keys() == set(range(1, 10))
+
+
+def test_forecast_counts_queued_deltas_and_the_audits_that_wait_for_them():
+    async def predict_seconds():
+        link, cost = RecordedLink(), RequestCost(RequestKind.AUDIT, 1000)
+        link.timing.set_declared_downlink(1000)
+        for base_hash, new_hash in pairwise(["new", "sent", "queued"]):
+            delta = WeightsDelta(base_hash, new_hash, memoryview(b""), 2)
+            link.send_request(delta, Done, RequestCost(RequestKind.WEIGHTS, 10_000), Queue.WEIGHTS)
+        for index in range(5):
+            audit = Audit(AttemptId(1, 0, 0), "queued", Operands([], [], None), index)
+            link.send_request(audit, Done, cost, Queue.AUDITS, "queued", has_deadline=True)
+        return AuditForecast(link, cost).end_seconds
+
+    assert asyncio.run(predict_seconds()) == pytest.approx(25)
 
 
 def test_hostile_third_cannot_set_the_pass_time():

@@ -135,6 +135,7 @@ class UploadTransfer:
         timing = link.timing
         size = timing.compute_part_size(timing.uplink, self._size)
         seconds = timing.latency_seconds + size / timing.deadline_speed.uplink
+        seconds += link.predict_test_seconds()
         # Its deadlines allow its slowness for each request.
         seconds += (1 + len(link.pending)) * timing.speed.sum_slowness([RequestKind.TRANSFER])
         if not self._is_running or link not in self._auditors or link.is_overdue:

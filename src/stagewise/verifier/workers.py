@@ -131,6 +131,7 @@ class StageWorkers:
     def publish_step(self, state: StageState, delta: memoryview) -> None:
         self._version = state.version
         self.feed.publish_state(state, delta)
+        self.pool.typical_overheads.record_commit(len(delta))
 
     def prepare_attempt(self, version: int) -> Replica:
         """Select the workers for an attempt on the weights of `version`, or refuse it."""

@@ -5,6 +5,7 @@ deadlines. See journal/changing-links.md.
 """
 
 import asyncio
+import operator
 import statistics
 from collections.abc import Sequence
 
@@ -12,6 +13,7 @@ from stagewise.protocol.worker import Backward, Forward, Upload
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.scheduling.deadlines import MIN_GRACE_SECONDS, TIMER_SECONDS
 from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.pacing import sum_loads
 from stagewise.verifier.scheduling.timing import DEADLINE_RATIO, RequestCost, RequestKind
 from stagewise.verifier.work_items import WorkItem, group_by_worker
 
@@ -92,12 +94,19 @@ class Rerouting:
             self._supersede_upload(link, limit + shares.pool.capacity.upload_budget_seconds)
 
     def _has_slowed_down(self, link: WorkerLink) -> bool:
-        """Otherwise its queue is that of the planned share."""
+        """Compare the times of its queue and one hand-off, which may both be long by plan.
+
+        A lower rate alone shows nothing: the deltas of each step also fill the trusted node's link.
+        """
         timing, planned = link.timing, self._planned_speeds[link]
-        if max(planned.uplink / timing.uplink, planned.downlink / timing.downlink) > DEADLINE_RATIO:
-            return True
+        ratios = timing.downlink / planned.downlink, 1.0, timing.uplink / planned.uplink
         is_waiting = bool(link.pending) and link.waited_seconds > MIN_GRACE_SECONDS
-        return is_waiting and link.waited_seconds > link.compute_allowed_seconds()
+        late_seconds = is_waiting and max(0.0, link.waited_seconds - link.compute_allowed_seconds())
+        if not late_seconds and DEADLINE_RATIO * min(ratios) >= 1:
+            return False
+        loads = link.list_loads(self._tasks.replica_hash)
+        load = sum_loads([*loads, timing.predict_load(self._cost)])
+        return max(load) + late_seconds > DEADLINE_RATIO * max(map(operator.mul, load, ratios))
 
     def _supersede_hand_offs(self, link: WorkerLink, max_seconds: float) -> None:
         """An early `Backward` moves with its `Forward`, without which the worker would fail it."""

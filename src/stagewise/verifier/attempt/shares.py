@@ -130,12 +130,20 @@ class Shares:
                 detector.apply_event(worker_id, Outcome.PASS)
 
     def _is_preferred(self, link: WorkerLink, microbatch_count: int) -> bool:
-        """A starved worker is planned with one microbatch, and an unverified one with none."""
-        is_starved = link.worker_id in self.active.selection.starved_ids
+        """A starved worker is planned with one microbatch, and most unverified ones with none."""
+        worker_id, selection = link.worker_id, self.active.selection
+        record, is_starved = (
+            self.pool.detector.get_record(worker_id),
+            worker_id in selection.starved_ids,
+        )
+        is_substitute = worker_id in selection.substitute_ids
         return (
             self._can_accept(link, microbatch_count)
             and link not in self.delayed_links
-            and self.pool.detector.get_record(link.worker_id).is_verified
+            and (
+                record.is_verified
+                or (is_substitute and record == self._selected_records[worker_id])
+            )
             and not (is_starved and self._share_sizes[link] + microbatch_count > 1)
         )
 

@@ -12,6 +12,8 @@ from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 from stagewise.detection.auditor_count import MAX_WEIGHT_RATIO
+from stagewise.protocol.trusted import Direction
+from stagewise.protocol.worker import DIGEST_SIZE
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pacing import Load, sum_loads
 from stagewise.verifier.scheduling.timing import AUDIT_KINDS, LinkTiming, RequestCost, RequestKind
@@ -37,15 +39,21 @@ def select_timely_links(
     links: Sequence[WorkerLink], cost: RequestCost, free_seconds: float
 ) -> list[WorkerLink]:
     """Return those that audit a whole step of `cost` nearly as fast as a majority of `links`."""
+    cost = cost._replace(reply_size=len(Direction) * DIGEST_SIZE * cost.microbatch_count)
     seconds = {
-        link: _predict_seconds(
-            link.timing, _predict_loads(link.timing, cost), cost.microbatch_count
+        link: _add_latency(
+            link.timing, max(sum_loads(_predict_loads(link.timing, cost))), cost.microbatch_count
         )
         for link in links
     }
     median = statistics.median_high(seconds.values() or [0.0])
     limit = max(MAX_TIMELY_RATIO * median, median + free_seconds)
-    return [link for link in links if seconds[link] <= limit]
+    return [
+        link
+        for link in links
+        if seconds[link] + link.predict_test_seconds() + link.timing.predict_delta_slowness()
+        <= limit
+    ]
 
 
 class AuditForecast:
@@ -54,7 +62,7 @@ class AuditForecast:
     def __init__(
         self, link: WorkerLink, cost: RequestCost, attempt_number: float = math.inf
     ) -> None:
-        """Its next share overtakes them, and each microbatch costs as much as in `cost`."""
+        """Its later shares overtake them, and each microbatch costs as much as in `cost`."""
         self._timing, self._waited_seconds = link.timing, link.waited_seconds
         counts = Counter(map(attrgetter("cost", "uplink"), link.list_backlog(attempt_number)))
         self._audited_count = sum(
@@ -63,26 +71,28 @@ class AuditForecast:
             if item.kind in AUDIT_KINDS
         )
         size = cost.request_size * link.share_size // max(1, cost.microbatch_count)
-        counts[RequestCost(RequestKind.AUDIT, size, 0, link.share_size), math.inf] += 1
+        share_cost = RequestCost(RequestKind.AUDIT, size, 0, link.share_size)
+        self._share_load = self._timing.predict_load(share_cost)
         self._load = sum_loads(
             [count * seconds for seconds in self._timing.predict_load(*arguments)]
             for arguments, count in counts.items()
         )
-        self.end_seconds = self._waited_seconds + _predict_seconds(
-            self._timing, [self._load], self._audited_count
-        )
+        self.end_seconds = self._predict_end(self._load, self._audited_count)
 
     def predict_seconds(self, cost: RequestCost) -> float:
         """Return `end_seconds` with a further audit of `cost`."""
-        loads = [self._load, *_predict_loads(self._timing, cost)]
-        count = self._audited_count + cost.microbatch_count
-        return self._waited_seconds + _predict_seconds(self._timing, loads, count)
+        load = sum_loads([self._load, *_predict_loads(self._timing, cost)])
+        return self._predict_end(load, self._audited_count + cost.microbatch_count)
+
+    def _predict_end(self, load: Load, microbatch_count: int) -> float:
+        seconds = self._timing.predict_drain_seconds(load, self._share_load)
+        return self._waited_seconds + _add_latency(self._timing, seconds, microbatch_count)
 
 
 def _predict_loads(timing: LinkTiming, cost: RequestCost) -> Iterable[Load]:
     return map(timing.predict_load, (cost, RequestCost(RequestKind.UPLOAD_AUDIT)))
 
 
-def _predict_seconds(timing: LinkTiming, loads: Iterable[Load], microbatch_count: int) -> float:
+def _add_latency(timing: LinkTiming, busy_seconds: float, microbatch_count: int) -> float:
     delay_seconds = microbatch_count * timing.audit_delay_seconds
-    return max(MIN_AUDIT_SECONDS, timing.round_trip_seconds + max(sum_loads(loads)) + delay_seconds)
+    return max(MIN_AUDIT_SECONDS, timing.round_trip_seconds + busy_seconds + delay_seconds)

@@ -104,6 +104,7 @@ class AttemptPayloads:
             arguments = self._codecs, self.store, number, request, max_reply_bytes, set_held
             get_reply: Callable[[], Any] = functools.partial(channel.call_worker, *arguments)
         else:
+            link.pending[-1].relay_name = relay.name
             call = CallWorker(relay.tokens[link], number, request, max_reply_bytes)
             reply = relay.connection.call(call, WorkerReply)
             get_reply = functools.partial(self._unwrap_reply, relay, link, reply)

@@ -54,7 +54,7 @@ class Deadlines:
                             self._pool.update_typical_overheads()
                             are_overheads_current = True
                         self._check_deadline(link)
-                        self._check_blocked_audits(link)
+                    self._check_blocked_audits(link)
 
     def drain_delays(self) -> None:
         """Call it once for each attempt."""
@@ -131,9 +131,11 @@ class Deadlines:
     def _check_blocked_audits(self, link: WorkerLink) -> None:
         """A link sample or a probe may take as long as its uplink needs, so it gives no failure."""
         pool, request = self._pool, link.pending[0] if link.pending else None
-        if request is None or request.has_deadline or request.is_abandoned or pool.is_active(link):
+        if request is None or request.has_deadline or request.is_abandoned:
             return
-        seconds = request.load.uplink - link.waited_seconds
+        if not request.cost.reply_size or pool.is_active(link):
+            return
+        seconds = link.predict_test_seconds() - link.waited_seconds
         if seconds > self._timeout_seconds and link.is_awaited and pool.can_replace(link):
             link.abandon_requests()
 

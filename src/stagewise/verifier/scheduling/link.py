@@ -99,6 +99,8 @@ class Request:
     """Both as planned when the request was made. The worker can steer later estimates."""
     number: int = 0
     is_relayed: bool = False
+    relay_name: str | None = None
+    """Of the channel that carries its reply, unless that is the worker's own connection."""
     is_held: bool = False
     """It waits for its operands at a trusted node, so its deadline has not begun."""
     finished_call: asyncio.Future[Any] | None = None
@@ -200,7 +202,13 @@ class WorkerLink:
         """Return the requests that a new audit of this attempt would wait for."""
         queue = self._queues[Queue.AUDITS]
         earlier = islice(queue, _find_audit_index(queue, attempt_number))
-        return [*self.pending, *(request for request in earlier if not request.result.done())]
+        blocked = (
+            request
+            for request in chain(*self._blocked.values())
+            if _get_attempt_number(request) <= attempt_number
+        )
+        unsent = (request for request in chain(earlier, blocked) if not request.result.done())
+        return [*self.pending, *self._queues[Queue.WEIGHTS], *unsent]
 
     def compute_allowed_seconds(self, uses_device: bool = True) -> float:
         """Return how long the oldest request may take.
@@ -216,13 +224,23 @@ class WorkerLink:
 
     def predict_wait_seconds(self, replica_hash: str | None = None) -> float:
         """Return the time until a new request on `replica_hash` would be the oldest."""
+        return self._predict_seconds(self.list_loads(replica_hash))
+
+    def list_loads(self, replica_hash: str | None) -> list[Load]:
+        """Return those of the requests that a new hand-off on `replica_hash` would wait for."""
         loads = [request.load for request in self.pending]
         if replica_hash in self._blocked:
             for request in self._queues[Queue.WEIGHTS]:
                 loads.append(self.timing.predict_load(request.cost))
                 if getattr(request.message, "replica_hash", None) == replica_hash:
                     break
-        return self._predict_seconds(loads)
+        return loads
+
+    def predict_test_seconds(self) -> float:
+        """Return the time for which link samples and probes still occupy the uplink."""
+        requests = chain(self.pending, self._queues[Queue.AUDITS])
+        tests = (request for request in requests if not request.has_deadline)
+        return sum(item.cost.reply_size / min(item.uplink, self.timing.uplink) for item in tests)
 
     def list_delayed_requests(self, max_seconds: float) -> list[Request]:
         """Return the awaited requests whose replies are predicted after `max_seconds`."""

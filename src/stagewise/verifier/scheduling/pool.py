@@ -8,12 +8,10 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.detection.disputes import OpenDisputes
-from stagewise.detection.gross.limits import FeatureSamples
 from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.detection.violators import Violators
 from stagewise.detection.worker_states import Outcome
-from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import DUPLICATE_KEY_REASON
 from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
 from stagewise.transport.time_slicer import TimeSlicer
@@ -58,7 +56,6 @@ class WorkerPool:
         self.strikes = StageStrikes(detector, self.links)
         self.violators = Violators()
         self.disputes = OpenDisputes()
-        self.feature_samples = {direction: FeatureSamples() for direction in Direction}
         self.selector = Selector(config, codecs, min(sizes.values()), detector)
         pass_flops = 2 * codecs.layout.parameter_count * config.model.sequence_length
         self.typical_overheads = TypicalOverheads(
@@ -128,7 +125,7 @@ class WorkerPool:
         )
         self.capacity.depth = len(self._attempts) + 1
         self.selection = self.selector.select_contributors(live, prompt, self.capacity.depth)
-        links, starved_ids = self.selection
+        links, starved_ids, _ = self.selection
         if timings := [link.timing for key, link in links.items() if key not in starved_ids]:
             self.capacity.set_upload_budget(timings, self.selector.compute_free_seconds())
 

@@ -12,7 +12,7 @@ from stagewise.detection.detector import StageDetector
 from stagewise.detection.quorum import SAFE_QUORUM_SIZE
 from stagewise.detection.worker_states import State
 from stagewise.verifier.scheduling.link import WorkerLink
-from stagewise.verifier.scheduling.timing import SHARE_KINDS
+from stagewise.verifier.scheduling.timing import SHARE_KINDS, RequestKind
 
 # A duration below this, or below these fractions of the flow, excludes no worker.
 FREE_SECONDS = 0.05
@@ -27,6 +27,8 @@ AUDIT_OPERAND_COUNT = 16
 # A worker whose share takes at most this multiple of the slowest selected one's is selected too,
 # unless steps overlap: the uplinks are then full, and each further upload lengthens the step.
 SELECTION_SLACK = 1.05
+MAX_SHARE_GROWTH = 2
+"""Unverified workers contribute if the shares of the verified ones would grow by more."""
 # With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
 ROTATION_FRACTION = 0.2
 # The last attempts of each period also select the slow workers and those in backoff. All stages use
@@ -42,6 +44,8 @@ class Selection(NamedTuple):
     links: dict[int, WorkerLink]
     starved_ids: Set[int] = frozenset()
     """Those that get one microbatch, only so that no worker goes without for good."""
+    substitute_ids: Set[int] = frozenset()
+    """The unverified ones that get an ordinary share, because too few workers are verified."""
 
 
 class Selector:
@@ -100,20 +104,29 @@ class Selector:
         self, live: list[WorkerLink], prompt: list[WorkerLink], depth: int
     ) -> Selection:
         """`depth` is the number of open attempts, with the next one."""
-        # An unverified worker is better than none: its results are checked like any other.
+        get_state, participation = self._detector.get_state, self._config.scheduling.participation
         without_strike = [
             link for link in prompt if not self._detector.count_strikes(link.worker_id)
         ]
-        if not (candidates := self.select_reliable_links(prompt) or without_strike or prompt):
+        reliable, substitutes = self.select_reliable_links(prompt), []
+        # After an outage, a few workers must not get whole steps. All results are checked alike.
+        if MAX_SHARE_GROWTH * len(reliable) < participation * len(prompt):
+            substitutes = [
+                link for link in without_strike if get_state(link.worker_id) is State.UNVERIFIED
+            ]
+        if not (candidates := [*reliable, *substitutes] or without_strike or prompt):
             return Selection({})
         candidates = self._select_within_ratio(candidates, live, MAX_DURATION_RATIO) or candidates
-        worker_count = len(prompt) + sum(link.is_overdue for link in live)
-        min_count = math.ceil(self._config.scheduling.participation * worker_count)
-        selected = self._select_fastest_links(candidates, min_count, alternates=depth > 1)
+        # A slower worker does not replace one in backoff, which must cost no more than its absence.
+        worker_count = sum(get_state(link.worker_id) is not State.BACKOFF for link in prompt)
+        worker_count = max(worker_count, len(candidates)) + sum(link.is_overdue for link in live)
+        min_count = math.ceil(participation * worker_count)
+        selected = self._select_fastest_links(candidates, min_count, depth)
         selected = self._cover_microbatches(selected, candidates, prompt)
         starved = [link for link in self._select_starved_links(live) if link not in selected]
         links = {link.worker_id: link for link in (*selected, *starved)}
-        return Selection(links, {link.worker_id for link in starved})
+        substitute_ids = {link.worker_id for link in substitutes if link in selected}
+        return Selection(links, {link.worker_id for link in starved}, substitute_ids)
 
     def _predict_audit_seconds(self, link: WorkerLink) -> float:
         """Its deadlines follow from the planned speed, so a later, higher one does not count."""
@@ -127,6 +140,17 @@ class Selector:
         speed = link.timing.speed
         seconds = self._upload_size / speed.uplink + self._download_size / speed.downlink
         return seconds + speed.sum_slowness(SHARE_KINDS)
+
+    def _predict_blocked_seconds(self, link: WorkerLink) -> float:
+        """Return its slowness in the requests of one step that a smaller share does not shorten.
+
+        Replies are in order, so the hand-offs of every open attempt wait for these.
+        """
+        timing, size = link.timing, self._upload_size
+        part_count = math.ceil(size / timing.compute_part_size(timing.uplink, size))
+        seconds = part_count * timing.speed.sum_slowness([RequestKind.TRANSFER])
+        seconds += timing.speed.sum_slowness([RequestKind.UPLOAD])
+        return seconds + timing.predict_delta_slowness()
 
     def _select_within_ratio(
         self, links: list[WorkerLink], live: list[WorkerLink], max_ratio: float
@@ -142,11 +166,14 @@ class Selector:
         return [link for link in links if seconds[link] <= limit]
 
     def _select_fastest_links(
-        self, links: list[WorkerLink], min_count: int, alternates: bool
+        self, links: list[WorkerLink], min_count: int, depth: int
     ) -> list[WorkerLink]:
         """Slow uplinks cannot carry an upload in each of several open attempts, and alternate."""
-        seconds = {link: self._predict_share_seconds(link) for link in links}
-        links = sorted(links, key=seconds.__getitem__)
+        seconds = {
+            link: self._predict_share_seconds(link) + depth * self._predict_blocked_seconds(link)
+            for link in links
+        }
+        links, alternates = sorted(links, key=seconds.__getitem__), depth > 1
         slowest_seconds = seconds[links[: max(1, min_count)][-1]]
         slack = 1 if alternates else SELECTION_SLACK
         limit = max(slack * slowest_seconds, self.compute_free_seconds())

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.worker import BACKWARD_PASS_COUNT, ENCODING_PASS_COUNT
 from stagewise.transport.connection import Connection
-from stagewise.verifier.scheduling.pacing import Load
+from stagewise.verifier.scheduling.pacing import Load, sum_loads
 
 # Links above this rate count as equal: the estimate is noise there, and the link is no bottleneck.
 MAX_BYTES_PER_SECOND = 125e6
@@ -38,6 +38,10 @@ SLOWNESS_DECAY = 0.99
 # Under overlapped steps, nearly every request waits behind another.
 LATENCY_SAMPLE_COUNT, UNQUEUED_FRACTION = 128, 1 / 32
 DOWNLINK_SAMPLE_COUNT = 3
+MIN_SPARE_FRACTION = 0.25
+"""Of a step, for the audits. If they take longer, no later attempt opens."""
+STEP_SAMPLE_COUNT = 8
+"""Overlapped steps commit in bursts, so their mean needs several."""
 
 
 class RequestKind(enum.IntEnum):
@@ -123,6 +127,16 @@ class TypicalOverheads:
         """The median of the declared times. No deadline depends on it."""
         self.compression_ratio = 1.0
         """The size of the last flow's results, relative to their uncompressed size."""
+        self.delta_cost = RequestCost(RequestKind.TRANSFER)
+        self.step_seconds = math.inf
+        """The mean time between the last commits. No deadline depends on it."""
+        self._commit_times = deque[float](maxlen=STEP_SAMPLE_COUNT + 1)
+
+    def record_commit(self, delta_size: int) -> None:
+        self.delta_cost = RequestCost(RequestKind.WEIGHTS, delta_size)
+        (times := self._commit_times).append(asyncio.get_running_loop().time())
+        if times[-1] > times[0]:
+            self.step_seconds = (times[-1] - times[0]) / (len(times) - 1)
 
     def update_peaks(self, timings: Collection["LinkTiming"]) -> None:
         declared = [item.declared_pass_seconds for item in timings]
@@ -219,6 +233,22 @@ class LinkTiming:
             cost.request_size / downlink,
             cost.count_passes() * typical.pass_seconds + count * self._slowness.get(kind, 0.0),
             reply_size / min(self.uplink, max_uplink),
+        )
+
+    def predict_delta_slowness(self) -> float:
+        """Return by how long each delta delays the later requests, relative to a peer."""
+        size = self._typical.delta_cost.request_size
+        part_count = max(0, size - 1) // self.compute_part_size(self.downlink, size)
+        seconds = part_count * self._slowness.get(RequestKind.TRANSFER, 0.0)
+        return seconds + self._slowness.get(RequestKind.WEIGHTS, 0.0)
+
+    def predict_drain_seconds(self, backlog: Load, share_load: Load) -> float:
+        """Return the time for `backlog`, while a share and a delta overtake it in each step."""
+        typical = self._typical
+        step_load = sum_loads([share_load, self.predict_load(typical.delta_cost)])
+        return max(
+            max(queued + added, queued / max(1 - added / typical.step_seconds, MIN_SPARE_FRACTION))
+            for queued, added in zip(backlog, step_load, strict=True)
         )
 
     def compute_allowed_seconds(
