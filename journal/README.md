@@ -265,6 +265,10 @@ Release 0.6.0:
 - [One dead name stalled the whole run](name-resolution.md)
 - [Paced requests, the draw, and equal uplink time](paced-requests.md)
 - [Workers that steer their own deadlines](steered-deadlines.md)
+- [Delays that block a worker's later replies](delays-that-block-a-worker.md)
+- [The audits' tail and needless rerouting in large stages](audit-tail-of-large-stages.md)
+- [One verified worker got a whole step](few-verified-workers-got-whole-steps.md)
+- [The slowest workers get no admitted work](slowest-workers-stay-without-shares.md)
 - [Upload sizes from a stage's pooled uplinks](pooled-uplinks.md)
 - [A 7B verifier with hash audits: the benchmark, and where a step goes](real-size-with-hash-audits.md)
 - [Real-size traffic under TCP with packet loss](real-tcp.md)

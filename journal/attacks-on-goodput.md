@@ -121,7 +121,9 @@ An unanswered audit now keeps the deadline (`efe1236`). The p99 step fell from 9
 [Performance](performance-of-0.4.0.md) has the goodput, which is still below 164. Reduce takes 2.6 to 3.1 s
 in these runs, against 1.6 s without the faults, and that was not traced. The tables above precede this change.
 
-## Open: attackers on the fastest links of few stages
+## Attackers on the fastest links of few stages
+
+This was [fixed later](delays-that-block-a-worker.md).
 
 With two routine auditors, bounded deadlines and the corrected downlink estimate, 9 of 90 attackers on the fastest links left
 this much of a clean goodput of 248 (seed 1, the first 100 steps, which include all early failures):

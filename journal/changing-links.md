@@ -123,7 +123,9 @@ Hand-offs are now rerouted only during the flow. The test is `test_known_losses_
 - **Frames under 4 KiB are not timed.** A small model's compressed results then show no slower uplink, and only a reply that is overdue by itself starts the rerouting.
 - **An idle worker's uplink is measured once in 10 attempts.** Under congestion, 5% of the estimates were below a quarter of the recovered rate.
 
-## Open: a delay of each part
+## A delay of each part
+
+This was [fixed later](delays-that-block-a-worker.md).
 
 `delays_each_part` still fails. Its reference is now the same steps of a run without the attack, over 24 steps, because it passed twice by chance.
 On its seed, the first 36 steps of the attack leave 64% of the goodput, against 78% at `765fa8ae`. Disabling the rerouting or the bound on parts changed no figure, and the cause was not found.

@@ -23,7 +23,9 @@ The second and third were reproduced with one step in flight. With four, the sec
 
 The tests are `test_declared_downloads.py` and `test_steered_estimates.py`.
 
-## Open: a delay of each part
+## A delay of each part
+
+This was [fixed later](delays-that-block-a-worker.md).
 
 Each part of an upload has its own deadline, which allows 1.5 times the typical overhead and the worker's slowness in transfers. Neither the selection nor the auditors' spare parts read that slowness.
 The fastest of one stage's ten workers delayed each part by 60 ms, and got no failure. Twelve steps then took 2.03, 2.15, 1.61 and 1.63 s, against 1.25 s before, and 1.32 to 1.49 s in its absence.

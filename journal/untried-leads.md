@@ -78,7 +78,6 @@ None has a reproduction or a test, and a later fix may cover some.
 
 From reading the code, unless a run is named.
 
-- Beside 3 fast workers, a sixth slow volunteer cut the steps in 20 s from 46 to 10, because the quorum then needs a slow worker in each audit. One run, without a control.
 - Invitations that are issued one at a time, or while no coordinator leads, give a low `min_workers_per_stage`. A rotation lowers it only from the next `invite`.
 - A neighbour that makes honest workers violators removes them from the draw, and an undisputed vote needs no majority.
 - Slow newcomers are no members, so they stop counting while they are absent or overdue.
