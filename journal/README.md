@@ -207,6 +207,7 @@ Superseded by [One state machine for workers](worker-states.md):
 
 ## Quorums and membership
 
+- [A revoked invitation made a worker trusted](binding-overtook-its-revocation.md)
 - [After turnover, a move lowered the donor's quorum](move-lowers-the-donors-quorum.md)
 - [The status advised evictions that could not end a stall](remedies-of-a-quorum-stall.md)
 - [Faked shortages repeated the draw of the moves (narrowed, still open)](faked-shortages-repeated-the-draw.md)
@@ -355,6 +356,7 @@ Superseded by [Muon with one rational function](rational-muon.md):
 
 ## Data and the held-out loss
 
+- [The last step got the data history of a discarded pin](last-step-had-the-data-of-a-discarded-pin.md)
 - [`NAME-valid.txt` was trained on beside `NAME-train.txt`](validation-text-was-trained-on.md)
 - [Distinct short replies counted as copies, and left no held-out loss](short-replies-counted-as-copies.md)
 - [`evaluate` weighted equal samples unequally, and tokenized text unlike the run](evaluate-weighted-samples-unequally.md)
@@ -511,6 +513,7 @@ Up to release 0.5.0:
 - [A copy in the operator's directory conflicted with the restored run](copied-ledger-outlived-a-restore.md)
 - [After a restore, an evicted newcomer's invitation looked unused](evicted-newcomer-looked-uninvited.md)
 - [A revocation after one restore evicted honest workers in the next](later-revocation-evicted-a-restored-worker.md)
+- [A next phase lacked the bans that the restore of an ended run had missed](next-phase-lacked-the-bans-of-a-restored-run.md)
 - [After a restore, any key could use an expired invitation with a copied receipt](receipt-extended-any-keys-invitation.md)
 - [A restore ignored the next phase that the operator had named](restore-ignored-a-named-phase.md)
 - [A restore preferred an abandoned phase to the real successor](restore-named-an-abandoned-phase.md)
@@ -641,6 +644,7 @@ Up to release 0.5.0:
 
 ## Monitoring
 
+- [The time after a run's last step counted as a step time](finished-time-counted-as-a-step.md)
 - [`status` named a past cause, and omitted what it did not depend on](status-named-past-causes.md)
 - [The dashboard kept a replaced leader's status, and mislabelled its charts](dashboard-kept-wrong-figures.md)
 - [A stall named the healthy backup](stall-named-the-healthy-backup.md)

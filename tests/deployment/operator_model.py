@@ -113,10 +113,7 @@ class OperatorModel:
         if not self.backups:
             self.create_backup()
         deployment, backup = self.deployment, self.generator.choice(self.backups)
-        deployment.kill_processes(*self._node_names)
-        for name in self._node_names:
-            deployment.install_bundle(name)
-        disk = deployment.get_disk(self.generator.choice(self.members)).path
+        disk = self._erase_disks()
         deployment.run_command("restore", backup.path, disk, refusal="has a ledger")
         deployment.start_nodes(*self._node_names)
         deployment.wait_for_status(lambda status: status.state == "paused", "the restored run")
@@ -197,18 +194,38 @@ class OperatorModel:
         if self.deployment.get_state().succession:
             self.start_next_phase()
 
-    def start_next_phase(self):
+    def abandon_next_phase(self):
+        """The ended run is restored without the operator's directory, and hands over again."""
+        deployment, hidden = self.deployment, self.deployment.create_path("hidden")
+        self.pause_run()
+        self.create_backup()
+        self.evict_worker()
+        self.revoke_invitation()
+        self.interrupted_phase = deployment.create_path("phase")
+        deployment.run_command(*self._create_phase_command(), effect_count=PHASE_EFFECT_COUNT)
+        abandoned, self.interrupted_phase = RunDirectory(self.interrupted_phase), None
+        disk = self._erase_disks()
+        self._directory.rename(hidden)
+        options = self.generator.choice([(), ("--evictions-from", abandoned.path)])
+        command = "restore", self.backups[-1].path, disk, *options
+        deployment.run_command(*command, refusal="has a ledger")
+        hidden.rename(self._directory)
+        deployment.start_nodes(*self._node_names)
+        deployment.wait_for_status(lambda status: True, "the restored run")
+        self.start_next_phase("--abandon-phase", abandoned.load_authority().run_id)
+
+    def start_next_phase(self, *options):
         deployment = self.deployment
         if not (self.step_count or deployment.get_state().succession):  # `init` needs a step.
             self.resume_run()
         refusal = self.interrupted_phase and "have changed since"
         self.interrupted_phase = self.interrupted_phase or deployment.create_path("phase")
-        command = self._create_phase_command()
+        command = *self._create_phase_command(), *options
         output = deployment.run_command(*command, refusal=refusal, effect_count=PHASE_EFFECT_COUNT)
         ended, directory, self.interrupted_phase = deployment.get_state(), command[1], None
         if refusal and refusal in output:
             assert ended.succession is None
-            return self.start_next_phase()
+            return self.start_next_phase(*options)
         assert ended.committed_step_count >= self.step_count
         deployment.kill_processes(*self._node_names)
         deployment.operator = RunDirectory(directory)
@@ -257,6 +274,13 @@ class OperatorModel:
             assert self._join_run(new_key) is RefusedInvitationError, volunteer.label
         if volunteer.is_evicted:
             assert self._join_run(volunteer) is EvictedError, volunteer.label
+
+    def _erase_disks(self):
+        """Return the directory of a random verifier."""
+        self.deployment.kill_processes(*self._node_names)
+        for name in self._node_names:
+            self.deployment.install_bundle(name)
+        return self.deployment.get_disk(self.generator.choice(self.members)).path
 
     def _configure_members(self):
         self._run_command("configure")

@@ -34,6 +34,7 @@ PROCEDURE_NAMES = (
     "start_next_phase",
 )
 EXTRA_PROCEDURE_COUNT = 8
+FINAL_PROCEDURE_NAMES = "check_admissions", "resume_run", "abandon_next_phase"
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs loopback aliases")
@@ -44,7 +45,7 @@ def test_steps_pins_bans_and_copies_outlast_every_procedure(tmp_path, seed):
     generator.shuffle(names)
     with InterruptedDeployment(tmp_path, generator) as deployment:
         model = OperatorModel(deployment)
-        for index, name in enumerate((*names, "check_admissions", "resume_run")):
+        for index, name in enumerate((*names, *FINAL_PROCEDURE_NAMES)):
             print(f"# {index}: {name}")
             generator.seed(f"{seed} {index}")  # A procedure's draws can depend on the timing.
             getattr(model, name)()

@@ -195,6 +195,26 @@ def test_export_omits_the_end_token_of_deleted_steps(root):
     assert json.loads((root / "model/config.json").read_text())["eos_token_id"] == 1
 
 
+def test_last_step_does_not_get_the_data_of_a_discarded_pin_with_its_number(root):
+    def describe_weights(name, *options):
+        invoke_command("init", root / name, "--from-run", root / "run", *options)
+        derived = RunDirectory(root / name)
+        [[source]] = read_lineage(derived, derived.read_config()).mixtures
+        config = json.loads((root / name / "initial-weights/config.json").read_text())
+        return source.content_hash, config["eos_token_id"]
+
+    invoke_command("checkpoint", "pin", 1, root / "run")
+    pinned = describe_weights("first")
+    invoke_command("rollback", root / "run", "--step=0", "--yes")
+    options = "--tokenizer", root / "tokenizer", "--overwrite"
+    invoke_command("prepare-data", root / "a.txt", "-o", root / "a.bin", *options)
+    run_command("local", "--run-dir", root / "run", "--set=data.revision=1")
+    assert describe_weights("pinned", "--from-step=1") == pinned
+    content_hash, end_token_id = describe_weights("last")
+    assert content_hash != pinned[0]
+    assert end_token_id == 1 != pinned[1]
+
+
 @pytest.mark.parametrize("command", ["export", "backup"])
 def test_staged_files_of_a_killed_command_do_not_block_its_repetition(root, command):
     (staged := root / "output/.staging-killed/contents").mkdir(parents=True)

@@ -85,3 +85,13 @@ def test_run_file_applies_to_a_restored_ledger_from_before_its_history():
     history = tuple(identify_settings(VALUES | {REVISION_KEY: revision}) for revision in (2, 3))
     config = RunConfig(training=TrainingConfig(settings_revision=3, settings_history=history))
     assert select_latest_config(VALUES | {REVISION_KEY: 1}, config) == config
+
+
+def test_first_step_after_a_finished_run_is_extended_has_no_step_time():
+    state = create_state(create_first_records())
+    for step_count, commit_count in ((2, 1), (3, 2), (5, 2)):
+        changes = {"training.step_count": step_count, "training.settings_revision": step_count}
+        state.apply(Settings(VALUES | changes))
+        for _ in range(commit_count):
+            state.apply(create_commit(state))
+    assert [item.step for item in state.recent_steps if item.is_resumed] == [3]

@@ -331,7 +331,7 @@ def _take_over_workers(
         lineage = read_lineage(run_directory, config)
         publish_data(run_directory, config, prepare_sampler(run_directory, config, lineage), True)
         store_checkpoint_metadata(run_directory, config.model.checkpoint)
-    complete_succession(run_directory, predecessor, config)
+    ended = complete_succession(run_directory, config)
     click.echo(describe_succession(ended, read_provenance(get_weights_path(run_directory))))
 
 

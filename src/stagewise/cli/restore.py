@@ -23,7 +23,8 @@ evicted newcomers: {result.revocation_count:,}.
 ENDED_WARNING = (
     "Warning: the run had ended, and stays so, because its workers continue in run {successor_id}. "
     "Once its nodes run, it can be exported. To train on from its weights, use `stagewise init NEW "
-    "--from-run THIS_RUN --workers-from LATEST_PHASE`."
+    "--from-run THIS_RUN --workers-from LATEST_PHASE`. Only the latest phase accepts `evict` and "
+    "`revoke`."
 )
 
 

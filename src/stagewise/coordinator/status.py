@@ -55,7 +55,7 @@ def create_run_status(
     ]
     eligible_counts = list(map(len, ledger.eligible_worker_ids))
     required_counts = [report.required_worker_count if report else 0 for report in reports]
-    trusted_ids = set(ledger.trusted_invitations.values())
+    trusted_ids = set(ledger.get_trusted_workers().values())
     trusted_stage_indices = {
         worker.stage_index
         for worker in workers

@@ -75,18 +75,22 @@ class CommittedModel:
         config: RunConfig,
         weights: StagedWeights,
         state: LedgerState,
+        requested_step: int | None,
     ) -> None:
+        """`requested_step` is None for the last step, whose number a discarded pin can have too."""
         checkpoint = config.model.checkpoint or weights.model.checkpoint
         model = msgspec.structs.replace(weights.model, checkpoint=checkpoint)
         self.config = msgspec.structs.replace(config, model=model)
         self.step = weights.stages[0].version
-        self._weights = weights
-        self._run_directory, self._state, self._data = run_directory, state, state.data
+        self._weights, self._requested_step = weights, requested_step
+        self._run_directory, self.state, self._data = run_directory, state, state.data
         self._text_token_files = read_text_token_files(run_directory.path, config)
-        sample_count = state.cursors.get(self.step, state).next_sample_id
+        cursor = state if requested_step is None else state.cursors.get(requested_step, state)
         # After a rollback, only the last of the periods that start together has samples.
-        last_periods = {item.first_sample_id: item for item in state.get_data_periods(self.step)}
-        periods = [item for start, item in last_periods.items() if start < sample_count]
+        last_periods = {
+            item.first_sample_id: item for item in state.get_data_periods(requested_step)
+        }
+        periods = [item for start, item in last_periods.items() if start < cursor.next_sample_id]
         self._trained = [item.version for item in periods]
         self._end_token_ids = [key for version in self._trained for key in version.end_token_ids]
 
@@ -99,7 +103,7 @@ class CommittedModel:
                 "the data on this machine differs from that of the run, so its held-out part may "
                 f"be training data. Copy the files and [data] of revision {self._data.revision}."
             )
-        sampler.follow_periods(self._state.plan_data_periods(sampler.version, self.step))
+        sampler.follow_periods(self.state.plan_data_periods(sampler.version, self._requested_step))
         return sampler
 
     def load_stage_weights(self, stage_index: int) -> Tensor:
@@ -281,7 +285,7 @@ def open_committed_model(
         # The verifiers' metadata takes precedence over the run directory's.
         for directory in (run_directory, RunDirectory(staging)):
             config = resolve_checkpoint(directory, config)
-        yield CommittedModel(run_directory, config, weights, state)
+        yield CommittedModel(run_directory, config, weights, state, step)
 
 
 def _fetch_weights(

@@ -70,12 +70,13 @@ def publish_data(
     return set(token_files)
 
 
-def extend_lineage(source: RunDirectory, state: LedgerState, step_count: int) -> Lineage:
-    """Return the lineage of a run that starts from `source` after `step_count` steps."""
+def extend_lineage(source: RunDirectory, state: LedgerState, step_count: int | None) -> Lineage:
+    """Return the lineage of a run from `source` after `step_count` steps, or after its last."""
     config, periods = source.read_config(), state.get_data_periods(step_count)
     if state.data and not state.data.is_complete:  # The files supply the rest.
         with contextlib.suppress(CheckpointError, DataError):
             if (version := open_sampler(source, config).version).is_same_data(state.data):
                 periods = state.plan_data_periods(version, step_count)
-    mixtures = list_trained_mixtures(periods, step_count)
+    trained_count = state.committed_step_count if step_count is None else step_count
+    mixtures = list_trained_mixtures(periods, trained_count)
     return read_lineage(source, config).add_run(mixtures, state.data)

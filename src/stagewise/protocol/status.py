@@ -123,7 +123,7 @@ class StepSummary(msgspec.Struct, frozen=True):
     unix_time: float
     phase_seconds: dict[str, float]
     is_resumed: bool = False
-    """It follows a pause, rollback or restore, so the time since the last step is no step time."""
+    """It is `LedgerContents.resumed_step`, so the time since the last step is no step time."""
 
 
 class RunStatus(Message, frozen=True):

@@ -119,7 +119,7 @@ class LedgerContents(msgspec.Struct):
     bound_invitations: dict[str, int] = {}
     """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
     trusted_invitations: dict[str, int] = {}
-    """The IDs of the trusted workers, by the ID of the invitation that made them so."""
+    """The trust that a stored commit may rely on. A new one needs `get_trusted_workers`."""
     eligible_worker_ids: list[set[int]] = []
     """By stage index, the workers that are enrolled and not evicted."""
     guest_assignments: dict[int, int] = {}
@@ -186,7 +186,7 @@ class LedgerContents(msgspec.Struct):
     data: DataVersion | None = None
     data_periods: list[DataPeriod] = []
     resumed_step: int = 0
-    """The first step after the last pause, rollback or restore."""
+    """The first step after the last pause, rollback or restore, or after the run had finished."""
     stage_audit_counts: dict[int, int] = {}
     discarded_audit_counts: dict[int, int] = {}
     """By stage index, the audits of the committed steps, and of the rolled-back ones."""
@@ -217,8 +217,13 @@ class LedgerContents(msgspec.Struct):
         initial = {0: self.initial_stages} if self.initial_stages else {}
         return initial | self.checkpoints | self.discarded_checkpoints
 
-    def get_data_periods(self, step_count: int) -> list[DataPeriod]:
-        """Return the periods of the history to which the retained `step_count` belongs."""
+    def get_data_periods(self, step_count: int | None) -> list[DataPeriod]:
+        """Return the periods of the retained `step_count`, or for None those of the last step.
+
+        The last step can have the same number as a discarded pin, so its number does not name it.
+        """
+        if step_count is None:
+            return self.data_periods
         return self.discarded_periods.get(step_count, self.data_periods)
 
     def get_pinned_blobs(self) -> dict[int, list[BlobId]]:
@@ -287,6 +292,15 @@ class LedgerContents(msgspec.Struct):
             for worker_id in self.early_departures.get(stage_index, ())
             if self.get_assigned_stage(worker_id) != stage_index
         }
+
+    def get_trusted_workers(self) -> dict[str, int]:
+        """Return the IDs of the trusted workers, by the ID of the invitation that made them so.
+
+        An `InvitationBinding` can follow the `Revocation` of its invitation. It gives no trust,
+        but releases up to 0.6.0 have committed steps on such trust.
+        """
+        trusted, revoked_ids = self.trusted_invitations, self.revoked_invitation_ids
+        return {key: worker_id for key, worker_id in trusted.items() if key not in revoked_ids}
 
     def get_worker_name(self, worker_id: int) -> str:
         return self.changed_names.get(worker_id, self.workers[worker_id].name)

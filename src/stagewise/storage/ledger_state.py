@@ -96,6 +96,8 @@ class LedgerState(LedgerContents):
             case Epoch():
                 self._apply_epoch(record)
             case Settings():
+                if self.committed_step_count >= self.settings.get("training.step_count", 0):
+                    self.resumed_step = self.committed_step_count
                 self.settings, self.settings_hash = record.values, hash_settings(record.values)
                 self.storage = self.resolve_config(RunConfig()).storage
                 if record.applies_retention:
@@ -128,9 +130,7 @@ class LedgerState(LedgerContents):
             case Succession():
                 self.succession, self.is_paused = record, True
             case InvitationBinding():
-                self.bound_invitations.update(record.worker_ids)
-                self.trusted_invitations.update(record.trusted_invitations)
-                self.used_invitation_ids.update(record.worker_ids)
+                self._apply_binding(record)
             case Renaming():
                 self.changed_names.update(record.names)
             case Unpinning():
@@ -276,6 +276,13 @@ class LedgerState(LedgerContents):
             self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
             self.committed_step_counts[worker.worker_id] = 0
             _add_counts(self.enrolment_counts, [worker.stage_index], [1])
+
+    def _apply_binding(self, record: InvitationBinding) -> None:
+        """The leader derives `record` from the confirmed state, which can lack a `Revocation`."""
+        for key in filterfalse(self.used_invitation_ids.__contains__, record.worker_ids):
+            self.bound_invitations[key] = record.worker_ids[key]
+        self.trusted_invitations.update(record.trusted_invitations)
+        self.used_invitation_ids.update(record.worker_ids)
 
     def _revoke_trust(self, invitation_ids: Iterable[str]) -> None:
         trusted = self.trusted_invitations

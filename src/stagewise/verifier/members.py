@@ -38,7 +38,7 @@ class StageMembers:
         stage_index = self._stage_index
         self._commit_count = ledger.committed_step_count + ledger.discarded_step_count
         self._assigned_ids = frozenset(ledger.list_assigned_workers(stage_index))
-        self.trusted_ids = self._assigned_ids.intersection(ledger.trusted_invitations.values())
+        self.trusted_ids = self._assigned_ids.intersection(ledger.get_trusted_workers().values())
         if stored is None and stage_index in ledger.inherited_members:
             stored = list(map(Member._make, ledger.inherited_members[stage_index]))
         elif stored is None:

@@ -30,6 +30,7 @@ from stagewise.protocol.base import Done
 from stagewise.protocol.records import (
     OPERATOR_CHECK,
     CarriedEviction,
+    Eviction,
     EvictionDecision,
     Evidence,
     Revocation,
@@ -126,6 +127,10 @@ class BanUnion:
                 self.conflict_ids.add(key)
             else:
                 self.invitations[key] = self.invitations.get(key) or evidence
+
+    def list_missing_records(self, state: LedgerState) -> list[Eviction | Revocation]:
+        evictions = (Eviction((decision,)) for decision in self.list_missing_evictions(state))
+        return [*evictions, *self.list_missing_revocations(state)]
 
     def list_missing_revocations(self, state: LedgerState) -> list[Revocation]:
         """Return the records for the bans that no worker of `state` has, and for the conflicts."""
@@ -280,6 +285,20 @@ def store_eviction(run_directory: RunDirectory, worker_id: int) -> WorkerIdentit
     return workers[worker_id]
 
 
+def collect_stored_bans(run_directory: RunDirectory, state: LedgerState) -> BanUnion:
+    """Return the bans in the operator's directory, for the restored `state`."""
+    stored, errors = _read_stored_exclusions(run_directory)
+    if errors:
+        raise DeploymentError(
+            f"{'; '.join(errors)}. The restored run may lack its evictions and revocations. "
+            "Repeat those, delete the file, and repeat this command."
+        )
+    bans = BanUnion(state)
+    for exclusions in stored:
+        bans.add_exclusions(exclusions)
+    return bans
+
+
 def repeat_exclusions(
     run_directory: RunDirectory, keeps_revoked_workers: bool = False
 ) -> tuple[int, int]:
@@ -289,15 +308,7 @@ def repeat_exclusions(
     """
     if not (state := request_leader_state(run_directory)).is_restored:
         return 0, 0
-    stored, errors = _read_stored_exclusions(run_directory)
-    if errors:
-        raise DeploymentError(
-            f"{'; '.join(errors)}. The restored run may lack its evictions and revocations. "
-            "Repeat those, delete the file, and resume again."
-        )
-    bans = BanUnion(state)
-    for exclusions in stored:
-        bans.add_exclusions(exclusions)
+    bans = collect_stored_bans(run_directory, state)
     if revocations := bans.list_missing_revocations(state):
         _request_revocations(run_directory, revocations)
         state = request_leader_state(run_directory)  # A worker may have joined before them.

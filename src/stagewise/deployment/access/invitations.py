@@ -193,13 +193,13 @@ def list_invitations(run_directory: RunDirectory, ledger: LedgerState) -> list[I
             elif expiry is not None and now >= expiry:
                 status.state = "expired"
             statuses[item] = status
-    worker_ids = ledger.get_invitation_workers()
+    worker_ids, trusted = ledger.get_invitation_workers(), ledger.get_trusted_workers()
     for invitation_id in sorted(ledger.used_invitation_ids):
         status = statuses.setdefault(invitation_id, InvitationStatus(invitation_id))
         status.worker_id = worker_ids.get(invitation_id)
         is_used = status.worker_id is not None or invitation_id in ledger.evicted_invitation_ids
         status.state = "used" if is_used else "revoked"
-        if invitation_id in ledger.trusted_invitations and status.worker_id not in ledger.evictions:
+        if invitation_id in trusted and status.worker_id not in ledger.evictions:
             status.state = "trusted"
     return list(statuses.values())
 
@@ -213,11 +213,8 @@ def revoke_invitations(
         invitation_ids = resolve_invitation_ids(run_directory, state, arguments)
     else:
         invitation_ids = _select_by_label(list_invitations(run_directory, state), label)
-    trusted = {
-        key: item
-        for key in invitation_ids
-        if (item := state.trusted_invitations.get(key)) is not None
-    }
+    trusted_workers = state.get_trusted_workers()
+    trusted = {key: trusted_workers[key] for key in invitation_ids if key in trusted_workers}
     with advise_repetition(run_directory):
         for group in split_invitation_ids(invitation_ids):
             call_leader(run_directory, RevokeInvitations(group), Done)

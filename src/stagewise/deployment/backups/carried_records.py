@@ -10,7 +10,6 @@ from contextlib import suppress
 from stagewise.deployment.backups.survivors import SurvivingExclusions
 from stagewise.protocol.records import (
     CheckpointPin,
-    Eviction,
     Pause,
     Record,
     Restore,
@@ -44,9 +43,7 @@ def list_carried_records(
     append_record(Restore(restore.backup_unix_time, restore.copy_id))
     if is_paused:
         append_record(Pause(True))
-    for decision in survivors.list_missing_evictions(state):
-        append_record(Eviction((decision,)))
-    for record in survivors.list_missing_revocations(state):
+    for record in survivors.list_missing_records(state):
         append_record(record)
     for step in sorted(survivors.latest_state.pinned_steps - backup_state.pinned_steps):
         with suppress(RecordError):  # The step precedes the backup's, or follows the run's last.

@@ -5,7 +5,9 @@ import contextlib
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
+from stagewise.deployment.access.exclusions import Exclusions
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.phases.inherited_bans import list_inherited_exclusions
 from stagewise.deployment.phases.predecessor import read_predecessor
 from stagewise.deployment.phases.successor import read_successor, select_latest
 from stagewise.deployment.run_directory import RunDirectory
@@ -25,6 +27,10 @@ class LaterPhases:
         """By run ID, of each phase whose authority descends from that of `credentials`."""
         self._completed_ids: set[str] = set()
         """The phases whose directory has the workers. `init` creates credentials before that."""
+        self._foreign_ids: set[str] = set()
+        """The phases that follow another copy of the run, such as a trial."""
+        self._inherited: list[tuple[str, Exclusions]] = []
+        """The bans in each `predecessor.json`, with the run ID of its phase."""
 
     def add_link(self, run_id: str, successor_id: str) -> None:
         self._links.add((run_id, successor_id))
@@ -46,8 +52,25 @@ class LaterPhases:
                 self.add_link(self._run_id, credentials.run_id)
                 self._generations[credentials.run_id] = credentials.generation
             self.add_link(directory.load_authority().predecessor_id, credentials.run_id)
-            if (predecessor := read_predecessor(directory)) and predecessor.inheritance:
-                self._completed_ids.add(credentials.run_id)
+
+    def read_predecessor(self, directory: RunDirectory) -> None:
+        with contextlib.suppress(DeploymentError, OSError):
+            if directory.load_any_credentials().run_id == self._run_id:
+                return  # The backup's first record has its content.
+        if not ((predecessor := read_predecessor(directory)) and predecessor.list_inheritances()):
+            return
+        authority = directory.load_authority()
+        if predecessor.inheritance:
+            self._completed_ids.add(authority.run_id)
+        is_other_copy = predecessor.source_copy_id not in (None, self._copy_id)
+        if is_other_copy and authority.predecessor_id == self._run_id:
+            self._foreign_ids.add(authority.run_id)
+        self._inherited += [(authority.run_id, i) for i in list_inherited_exclusions(predecessor)]
+
+    def list_inherited_exclusions(self) -> list[Exclusions]:
+        """Return the bans that the later phases were given, even if they never started."""
+        later_ids = self.list_phase_ids(self._run_id) - {self._run_id}
+        return [exclusions for run_id, exclusions in self._inherited if run_id in later_ids]
 
     def list_phase_ids(self, first_id: str) -> set[str]:
         """Return `first_id`, and the ID of each later phase that a source has named so far."""
@@ -64,8 +87,10 @@ class LaterPhases:
         self, recorded: Succession | None, started_ids: set[str]
     ) -> Succession | None:
         """Correct `recorded`, which may precede the hand-over, by the later phases' own files."""
+        foreign_ids = set().union(*map(self.list_phase_ids, self._foreign_ids))
+        started_ids, completed_ids = started_ids - foreign_ids, self._completed_ids - foreign_ids
         if recorded is None:
-            run_ids = started_ids & self._generations.keys() or self._completed_ids
+            run_ids = started_ids & self._generations.keys() or completed_ids
         elif started_ids.isdisjoint(self.list_phase_ids(recorded.run_id)):
             run_ids = started_ids
         else:

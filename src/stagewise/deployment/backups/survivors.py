@@ -25,6 +25,7 @@ from stagewise.deployment.ledger.reported_position import (
     POSITION_FILE_NAME,
     read_position_file,
 )
+from stagewise.deployment.phases.predecessor import FILE_NAME as PREDECESSOR_FILE_NAME
 from stagewise.deployment.phases.successor import FILE_NAME as SUCCESSOR_FILE_NAME
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Evidence, Succession, WorkerIdentity
@@ -119,6 +120,9 @@ class SurvivingExclusions(BanUnion):
         for path in (path for path in files if path.name == SUCCESSOR_FILE_NAME):
             with self.report_error(path):
                 self._phases.read_successor(RunDirectory(path.parent))
+        for path in (path for path in files if path.name == PREDECESSOR_FILE_NAME):
+            with self.report_error(path):
+                self._phases.read_predecessor(RunDirectory(path.parent))
         for owner in {path.parents[2] for path in files if path.match("credentials/*/*")}:
             self._phases.read_credentials(RunDirectory(owner))
         for item in found:
@@ -139,7 +143,8 @@ class SurvivingExclusions(BanUnion):
     def add_later_phases(self) -> None:
         """Add the bans of the later phases. Call it after all sources have been read."""
         phase_ids = self.list_phase_ids()
-        for item in (item for item in self._other_runs if item.run_id in phase_ids):
+        later_runs = (item for item in self._other_runs if item.run_id in phase_ids)
+        for item in (*self._phases.list_inherited_exclusions(), *later_runs):
             self.add_exclusions(item)
         known_ids = self.invitations.keys() | get_exclusions(self._state).invitations
         lacking_ids = {

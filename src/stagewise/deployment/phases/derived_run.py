@@ -97,7 +97,8 @@ def export_initial_weights(
     replaced = {key: values[key] for key in _list_automatic_keys(config)}
     automatic = (f"{key}=auto" for key in replaced)
     config = load_config(overrides=[*overrides, *kept, *automatic], base=config)
-    return DerivedRun(config, overrides, extend_lineage(source, state, model.step), replaced)
+    # `state` can follow a rollback or an unpinning that has removed the exported step's periods.
+    return DerivedRun(config, overrides, extend_lineage(source, model.state, step), replaced)
 
 
 def _list_automatic_keys(config: RunConfig) -> Iterator[str]:

@@ -38,7 +38,7 @@ def create_inheritance(
         revoked_keys=tuple(sorted(state.revoked_keys)),
         revoked_invitation_ids=compress_ids(state.revoked_invitation_ids.difference(rotated_ids)),
         bound_invitations=state.bound_invitations,
-        trusted_invitations=state.trusted_invitations,
+        trusted_invitations=state.get_trusted_workers(),
         min_trust_unix_time=max(state.min_trust_unix_time, state.restore_revision),
         guest_assignments=state.guest_assignments,
         enrolment_counts=state.enrolment_counts,

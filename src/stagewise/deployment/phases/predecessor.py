@@ -28,6 +28,13 @@ class Predecessor(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
     replacement_count: int = 0
     """That of its `Succession` record."""
+    source_copy_id: str | None = None
+    """The `RunDirectory.read_copy_id` of the predecessor. Release 0.6.0 stored none."""
+    abandoned_inheritances: tuple[bytes, ...] = ()
+    """Of phases that never start. They can have bans that a restored predecessor lacks."""
+
+    def list_inheritances(self) -> tuple[bytes, ...]:
+        return tuple(filter(None, (*self.abandoned_inheritances, self.inheritance)))
 
 
 def store_predecessor(run_directory: RunDirectory, predecessor: Predecessor) -> None:
@@ -42,8 +49,8 @@ def read_predecessor(run_directory: RunDirectory) -> Predecessor | None:
     path = run_directory.path / FILE_NAME
     try:
         predecessor = msgspec.json.decode(path.read_bytes(), type=Predecessor)
-        if predecessor.inheritance:
-            decode_inheritance(predecessor.inheritance)
+        for inheritance in predecessor.list_inheritances():
+            decode_inheritance(inheritance)
     except FileNotFoundError:
         return None
     except (msgspec.DecodeError, ValueError) as error:

@@ -5,6 +5,7 @@ follow. `stagewise start` puts them into the first record of the next phase.
 """
 
 import asyncio
+import contextlib
 import logging
 import tempfile
 import time
@@ -13,7 +14,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from stagewise.config import REMOVED_ADDRESS, RunConfig
-from stagewise.deployment.access.exclusions import repeat_exclusions
+from stagewise.deployment.access.exclusions import repeat_exclusions, store_exclusions
 from stagewise.deployment.access.invitations import copy_invitation_batches, list_rotated_ids
 from stagewise.deployment.access.provisioning import provision_bundles
 from stagewise.deployment.control import (
@@ -27,6 +28,7 @@ from stagewise.deployment.control import (
 )
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import open_ledger
+from stagewise.deployment.phases.inherited_bans import add_missing_bans
 from stagewise.deployment.phases.predecessor import Predecessor, read_predecessor, store_predecessor
 from stagewise.deployment.phases.successor import (
     Successor,
@@ -58,6 +60,7 @@ def begin_succession(source: RunDirectory, run_directory: RunDirectory, abandone
         len(state.stages),
         source_verifiers=_get_verifiers(source, state),
         source_settings_hash=state.settings_hash,
+        source_copy_id=source.read_copy_id(),
     )
     store_predecessor(run_directory, predecessor)
     # Each step that commits after the export costs a second one.
@@ -126,8 +129,12 @@ def end_predecessor(
     if state.succession is None:
         repeat_exclusions(source)
         _check_inheritance_size(source)
-    if abandoned and (other := read_predecessor(abandoned)):  # `start` refuses it from now on.
-        store_predecessor(abandoned, replace(other, inheritance=b"", verifiers=()))
+    if abandoned and (other := read_predecessor(abandoned)):
+        inheritances = other.list_inheritances()
+        merged = tuple(dict.fromkeys((*predecessor.abandoned_inheritances, *inheritances)))
+        store_predecessor(run_directory, replace(predecessor, abandoned_inheritances=merged))
+        other = replace(other, inheritance=b"", verifiers=(), abandoned_inheritances=inheritances)
+        store_predecessor(abandoned, other)  # `start` refuses it from now on.
         copy_invitation_batches(abandoned, state, run_directory)
     count = 0
     if previous := find_successor(source, state):
@@ -140,15 +147,20 @@ def end_predecessor(
     return _request_state(source)
 
 
-def complete_succession(
-    run_directory: RunDirectory, predecessor: Predecessor, config: RunConfig
-) -> None:
-    """Store the workers of the ended predecessor, without which `start` refuses the phase."""
+def complete_succession(run_directory: RunDirectory, config: RunConfig) -> LedgerState:
+    """Store the workers of the ended predecessor, without which `start` refuses the phase.
+
+    Return the state that they are from.
+    """
+    predecessor = read_predecessor(run_directory)  # `end_predecessor` can have changed it.
+    assert predecessor is not None
     source = RunDirectory(Path(predecessor.directory))
-    state, inheritance = _fetch_inheritance(source)
+    state, inheritance = _fetch_inheritance(source, predecessor)
     if not state.succession or state.succession.run_id != run_directory.load_authority().run_id:
         raise DeploymentError(f"another command has changed the successor of run {state.run_id}.")
     copy_invitation_batches(source, state, run_directory)
+    with contextlib.suppress(OSError):  # The directory may be a read-only archive.
+        store_exclusions(source, state)
     store_predecessor(
         run_directory,
         replace(
@@ -156,8 +168,10 @@ def complete_succession(
             inheritance=inheritance,
             verifiers=config.cluster.verifiers,
             replacement_count=state.succession.replacement_count,
+            abandoned_inheritances=(),
         ),
     )
+    return state
 
 
 def _request_state(source: RunDirectory) -> LedgerState:
@@ -210,7 +224,9 @@ def _check_inheritance_size(source: RunDirectory) -> None:
         )
 
 
-def _fetch_inheritance(source: RunDirectory) -> tuple[LedgerState, bytes]:
+def _fetch_inheritance(
+    source: RunDirectory, predecessor: Predecessor | None = None
+) -> tuple[LedgerState, bytes]:
     """The detector imports PyTorch, which an `init` without a predecessor does not need."""
     from stagewise.deployment.phases.inheritance import create_inheritance
     from stagewise.detection.state import decode_state
@@ -229,5 +245,7 @@ def _fetch_inheritance(source: RunDirectory) -> tuple[LedgerState, bytes]:
             index: decode_state(read_blob(Path(name), blob_id) or b"")
             for index, blob_id in blob_ids.items()
         }
+    if predecessor:
+        add_missing_bans(state, source, predecessor)
     inheritance = create_inheritance(state, detectors, list_rotated_ids(source, state))
     return state, encode_inheritance(inheritance)

@@ -1,0 +1,99 @@
+"""A hand-over keeps the bans that the restored ledger of an ended run lacks."""
+
+import shutil
+import socket
+
+import pytest
+from msgspec.structs import replace
+
+from stagewise.deployment.phases.predecessor import read_predecessor, store_predecessor
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.inheritance import decode_inheritance
+from stagewise.storage.files import read_state
+from tests.cluster import invoke_command
+from tests.deployment.machines import Machines
+from tests.deployment.test_carried_facts import restore_bundle
+from tests.deployment.test_restored_history import start_worker
+from tests.deployment.test_successor_sources import read_run_id
+
+
+@pytest.fixture(scope="module")
+def ended(tmp_path_factory):
+    """After `backup`, worker 0 is evicted, an invitation is revoked, and `second` follows."""
+    with Machines(root := tmp_path_factory.mktemp("ended"), 1) as machines:
+        machines.start_run()
+        start_worker(machines, "worker", machines.create_invitation())
+        machines.wait_for_more_steps(1)
+        machines.pause_run()
+        invoke_command("backup", machines.operator, "-o", root / "early/backup")
+        invoke_command("evict", 0, machines.operator)
+        invoke_command("revoke", machines.create_invitation(), machines.operator)
+        invoke_command("init", root / "second", "--from-run", machines.operator, "--keep-workers")
+        machines.kill_nodes(*machines.names, "worker")
+        for path in (machines.operator, root / "second"):
+            shutil.copytree(path, root / "saved" / path.name)
+        yield machines
+
+
+@pytest.fixture
+def machines(ended):
+    """The operator's directory is absent until a test calls `reset_directory`."""
+    shutil.rmtree(ended.operator, ignore_errors=True)
+    reset_directory(ended.root / "second")
+    yield ended
+    ended.kill_nodes()
+
+
+def reset_directory(path):
+    shutil.rmtree(path, ignore_errors=True)
+    shutil.copytree(path.parent / "saved" / path.name, path)
+
+
+def restore_with_second_phase(machines, output, expected_status=0):
+    root = machines.root
+    arguments = root / "early/backup", root / "saved" / machines.operator.name, output
+    options = "--evictions-from", root / "second"
+    return restore_bundle(*arguments, *options, expected_status=expected_status)
+
+
+@pytest.mark.parametrize("is_of_trial", [False, True])
+def test_restore_reads_the_bans_of_a_phase_that_never_started(machines, tmp_path, is_of_trial):
+    if is_of_trial:
+        second = RunDirectory(machines.root / "second")
+        store_predecessor(second, replace(read_predecessor(second), source_copy_id="trial"))
+    restore_with_second_phase(machines, tmp_path / "bundle")
+    state = read_state(tmp_path / "bundle/nodes/verifier-0")
+    assert (list(state.evictions), len(state.revoked_invitation_ids)) == ([0], 1)
+    assert (state.succession is None) == is_of_trial
+
+
+def test_damaged_inheritance_stops_the_restore(machines, tmp_path):
+    (machines.root / "second/predecessor.json").write_text("{")
+    assert "is damaged" in restore_with_second_phase(machines, tmp_path / "bundle", 1)
+
+
+@pytest.mark.parametrize("source", ["operator", "abandoned phase", "same phase"])
+def test_next_phase_gets_the_bans_that_the_ended_ledger_lacks(machines, tmp_path, source):
+    root, operator, second = machines.root, machines.operator, machines.root / "second"
+    reset_directory(operator)
+    shutil.rmtree(operator / "exclusions")
+    machines.copy_bundles()
+    invoke_command("restore", root / "early/backup", root / "verifier-0")
+    state = read_state(root / "verifier-0/nodes/verifier-0")
+    assert state.succession
+    assert not state.evictions
+    machines.start_nodes()
+    machines.wait_for_status(lambda status: status["is_current"] and status["leader_unix_time"])
+    options = "--from-run", operator, "--keep-workers", "--abandon-phase", read_run_id(second)
+    if source == "operator":
+        reset_directory(operator)
+        shutil.rmtree(second)
+    if source == "same phase":  # Other addresses make `init` repeat the hand-over.
+        with socket.create_server(("127.0.0.1", 0)) as reservation:
+            address = f"127.0.0.1:{reservation.getsockname()[1]}"
+            output = invoke_command("init", phase := second, "--add-verifier", address)
+    else:
+        output = invoke_command("init", phase := tmp_path / "third", *options)
+    assert "0 workers and 1 evictions" in output
+    inheritance = decode_inheritance(read_predecessor(RunDirectory(phase)).inheritance)
+    assert (list(inheritance.evictions), len(inheritance.revoked_invitation_ids)) == ([0], 1)
