@@ -37,6 +37,18 @@ Each is one run on shared cores, and includes the [withheld uploads](gross-uploa
 | Input gradients of the last stage | 5 of 4,990 | 2 of 4,987 | 507 | 454 |
 | Uploads, without the hashes | 0 of 2,440 | 0 of 2,341 | 2,432 to 2,831 | 2,174 to 2,595 |
 
+A clean run of 2 × 30 workers (`clean_run.py --seed 1`) committed 763 steps with 98 pauses, 21 disconnections and 7 restarts of the verifiers, and gave no strike.
+
+**Attacks** (`gross_results.py attacks`, the same shape). 53 of 56 attackers left in the attempt of their first result, against 52 before. The others sent a doubled loss, or one of two repeated uploads at a middle stage.
+
+**Device faults** of a worker without a strike (`python -m benchmarks.faults.device_faults --no-strike`). The trials now compare hand-offs with the true ones, and send the test's digest, as a verifier does.
+
+| Fault | With an effect | Evicted |
+|---|--:|--:|
+| The six `DEVICE_FAULTS`, and one bit of any array | 3,150 | 0 |
+| Zero, constant, noisy, stale and doubled activations and uploads | 1,000 | 0 |
+| The same error on both back ends, for 10% or 50% of the data | 200 | 0, against 3 of 100 before |
+
 **SmolLM2-135M-Instruct** in 5 stages (`benchmarks/detection/gross_pretrained.py --seconds 240`). Gross of 256, by stage:
 
 | | 0 | 1 | 2 | 3 | 4 |

@@ -179,7 +179,7 @@ def test_huge_input_gradient_does_not_overflow_honest_uploads():
 def test_corrupt_operands_give_the_other_stage_no_strike(monkeypatch, attack, stage_index):
     strike_counts = collections.Counter()
 
-    def count_strike(strikes, *arguments):
+    def count_strike(strikes, *arguments, **keywords):
         strike_counts[strikes._detector._layout.stage_index] += 1
 
     # Without a record, the attacker keeps its admitted work.
