@@ -516,6 +516,7 @@ Up to release 0.5.0:
 - [A next phase lacked the bans that the restore of an ended run had missed](next-phase-lacked-the-bans-of-a-restored-run.md)
 - [After a restore, any key could use an expired invitation with a copied receipt](receipt-extended-any-keys-invitation.md)
 - [A restore ignored the next phase that the operator had named](restore-ignored-a-named-phase.md)
+- [A restore missed the end of the run and a pin, although a later ledger had them](restore-missed-facts-of-a-later-ledger.md)
 - [A restore preferred an abandoned phase to the real successor](restore-named-an-abandoned-phase.md)
 - [After a restore, the evictions omit a worker that joined after the backup (open)](restore-omits-an-evicted-newcomer.md)
 - [A restore on the verifier of a pending removal had no leader](restore-on-a-leaving-verifier.md)
@@ -598,6 +599,7 @@ Superseded by [Hash audits](hash-audits.md):
 - [A rotation omitted a verifier that another operator had added](rotation-omitted-an-added-verifier.md)
 - [After a rotation, the run stalled until someone ran `status`](rotation-waited-for-the-operator.md)
 - [SIGTERM left staging directories](sigterm-left-staging-directories.md)
+- [Three small faults of `init --from-run` and `restore`](three-small-faults-of-phases-and-trials.md)
 - [Two phases could take over one run's workers](two-phases-forked-the-run.md)
 - [`local` stopped a finished run before its election](local-finished-before-the-election.md)
 - [`init` on an older copy dropped an accepted verifier](init-dropped-an-accepted-verifier.md)

@@ -138,6 +138,20 @@ def test_truncated_backup_restores_no_ledger(local_backup, tmp_path, pattern):
     invoke_command("restore", local_backup, tmp_path / "run")
 
 
+def test_restore_that_is_killed_in_its_first_write_can_be_repeated(
+    local_backup, tmp_path, monkeypatch
+):
+    def leave_temporary_file(path, content):
+        path.with_name(".0123456789abcdef.tmp").touch()
+        raise SystemExit(9)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(local_copy, "replace_file", leave_temporary_file)
+        invoke_command("restore", local_backup, tmp_path / "run", expected_status=9)
+    invoke_command("restore", local_backup, tmp_path / "run")
+    assert RunDirectory(tmp_path / "run").read_copy_id()
+
+
 @pytest.mark.parametrize(
     ("module", "function_name"), [(local_copy, "write_node_credentials"), (restore, "write_ledger")]
 )

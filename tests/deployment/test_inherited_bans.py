@@ -6,8 +6,10 @@ import socket
 import pytest
 from msgspec.structs import replace
 
+from stagewise.deployment.phases.derivation import Derivation
 from stagewise.deployment.phases.predecessor import read_predecessor, store_predecessor
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import write_json
 from stagewise.protocol.inheritance import decode_inheritance
 from stagewise.storage.files import read_state
 from tests.cluster import invoke_command
@@ -97,3 +99,21 @@ def test_next_phase_gets_the_bans_that_the_ended_ledger_lacks(machines, tmp_path
     assert "0 workers and 1 evictions" in output
     inheritance = decode_inheritance(read_predecessor(RunDirectory(phase)).inheritance)
     assert (list(inheritance.evictions), len(inheritance.revoked_invitation_ids)) == ([0], 1)
+
+
+def test_next_phase_has_the_nodes_of_its_workers_and_no_staged_files(machines, tmp_path):
+    """The weights come from a trial, which has other addresses."""
+    root, third = machines.root, tmp_path / "third"
+    reset_directory(machines.operator)
+    machines.copy_bundles()
+    for directory in (tmp_path / "trial", root / "verifier-0"):
+        invoke_command("restore", root / "early/backup", directory)
+    machines.start_nodes()
+    machines.wait_for_status(lambda status: status["is_current"] and status["leader_unix_time"])
+    (staged := third / ".partial-killed/contents").mkdir(parents=True)
+    write_json(third / "derivation.json", Derivation("", None, None, None, False))
+    options = "--workers-from", machines.operator, "--abandon-phase", read_run_id(root / "second")
+    invoke_command("init", third, "--from-run", tmp_path / "trial", "--allow-outdated", *options)
+    expected = RunDirectory(machines.operator).read_config().cluster
+    assert RunDirectory(third).read_config().cluster == expected
+    assert not staged.parent.exists()

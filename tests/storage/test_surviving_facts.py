@@ -5,9 +5,25 @@ import pytest
 from stagewise.deployment.backups.carried_records import list_carried_records
 from stagewise.deployment.backups.survivors import SurvivingExclusions
 from stagewise.protocol.data_records import DataVersion
-from stagewise.protocol.records import CheckpointPin, Epoch, Restore, Revocation, Rollback
+from stagewise.protocol.records import (
+    CheckpointPin,
+    Epoch,
+    Restore,
+    Revocation,
+    Rollback,
+    Settings,
+    Succession,
+)
+from stagewise.storage.errors import RecordError
 from stagewise.transport.peers import remove_verifiers
-from tests.storage.records import create_commit, create_eviction, create_first_records, create_state
+from tests.storage.records import (
+    create_commit,
+    create_eviction,
+    create_first_records,
+    create_state,
+    write_ledger,
+)
+from tests.storage.test_settings_and_checkpoints import VALUES
 
 VERIFIERS = ("a:1", "b:1", "c:1")
 FACTS = {
@@ -58,3 +74,23 @@ def test_operation_changes_only_its_own_facts(list_records, expected_changes):
     assert {
         name: get_fact(state) for name, get_fact in FACTS.items()
     } == expected | expected_changes
+
+
+@pytest.mark.parametrize("is_trial_backup", [False, True])
+def test_later_ledger_gives_its_end_and_a_pin_beyond_the_last_step(tmp_path, is_trial_backup):
+    def create_settings(step_count):
+        changes = {"training.step_count": step_count, "training.settings_revision": step_count}
+        return Settings(VALUES | changes)
+
+    records, succession = [*create_first_records(), create_settings(10)], Succession("next", ("a",))
+    write_ledger(tmp_path, [*records, create_settings(20), CheckpointPin(15, True), succession])
+    trial_records = [Restore(1.0, "trial"), Epoch(10**12, "")] if is_trial_backup else []
+    state = create_state([*records, *trial_records])
+    (survivors := SurvivingExclusions(state, "")).read_directory(tmp_path)
+    ended = survivors.find_succession(())
+    for record in list_carried_records(state, Restore(1.0), (), survivors, ended, is_paused=True):
+        state.apply(record)
+    assert (state.pinned_steps, state.succession) == ({15}, succession)
+    state.apply(Epoch(10**13, ""))
+    with pytest.raises(RecordError, match="the run's last, 10"):
+        state.apply(CheckpointPin(16, True))

@@ -220,8 +220,11 @@ def command(
         if arguments:
             overrides += (format_addresses(key, arguments),)
     if from_run:
+        cluster = None
         if workers_from:
-            begin_succession(RunDirectory(workers_from), run_directory, abandoned_id.lower())
+            cluster = begin_succession(
+                RunDirectory(workers_from), run_directory, abandoned_id.lower()
+            )
         own_file = run_directory.run_file if run_directory.run_file.exists() else None
         requested = read_explicit_values(own_file, ())
         requested |= read_explicit_values(run_file, overrides)
@@ -232,6 +235,7 @@ def command(
             requested,
             tokenizer_name,
             allows_outdated,
+            cluster,
         )
         base, required = derived.config, derived.overrides
         overrides = (*required, *overrides)

@@ -34,6 +34,7 @@ class Inheritance(msgspec.Struct, frozen=True):
     audited_microbatch_counts: dict[int, int]
     evicted_invitation_ids: tuple[str, ...] = ()
     carried_evictions: dict[int, CarriedEviction] = {}
+    backup_unix_time: float = 0.0
 
 
 def encode_inheritance(inheritance: Inheritance) -> bytes:

@@ -94,8 +94,9 @@ class LedgerContents(msgspec.Struct):
     history_id: int = 0
     """The first epoch after the last `Restore`, or 0 without one. Until then, a lower bound."""
     copy_id: str = ""
+    """Of the last `Restore`."""
     backup_unix_time: float = 0.0
-    """Both are of the last `Restore`."""
+    """The earliest of any `Restore`, also in a previous phase. Later enrolments may be lost."""
     receipt_head: tuple[int, int, str] = (0, 0, "")
     """`epoch`, `length` and `head_hash` after the last record whose loss must stop the run."""
     placements: tuple[Placement, ...] = ()

@@ -161,7 +161,8 @@ class LedgerState(LedgerContents):
                 if self.committed_step_count and 0 not in self.pinned_steps:
                     self.initial_stages = []
                 self.needs_unused_epoch, self.copy_id = True, record.copy_id
-                self.backup_unix_time = record.backup_unix_time
+                earlier_time = self.backup_unix_time or record.backup_unix_time
+                self.backup_unix_time = min(earlier_time, record.backup_unix_time)
                 self.history_id = max(self.history_id, record.last_history_id)
                 if record.verifiers:
                     self.verifiers, self.topology = record.verifiers, Topology()
@@ -207,6 +208,7 @@ class LedgerState(LedgerContents):
         self.used_invitation_ids.update(self.revoked_invitation_ids, self.bound_invitations)
         self.trusted_invitations = inherited.trusted_invitations
         self.min_trust_unix_time = inherited.min_trust_unix_time
+        self.backup_unix_time = inherited.backup_unix_time
         self.guest_assignments = inherited.guest_assignments
         self.enrolment_counts = inherited.enrolment_counts
         self.inherited_members = inherited.inherited_members

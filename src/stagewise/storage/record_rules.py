@@ -217,6 +217,8 @@ def _validate_pin(state: LedgerContents, record: CheckpointPin) -> None:
         )
     elif step not in (retained := state.get_retained_stages()):
         last_step = max(count, state.settings.get("training.step_count", step))
+        if state.needs_unused_epoch:  # A restore carries pins, but not a later `step_count`.
+            last_step = max(last_step, step)
         if not max(1, count) <= step <= last_step:
             raise RecordError(
                 f"step {step} is neither among the retained ones, {sorted(retained)}, nor between "

@@ -64,6 +64,8 @@ class Authority(msgspec.Struct, frozen=True, tag=True):
     """Those of the original run, in a copy from a backup that lacks `first_secret`."""
     predecessor_id: str = ""
     """The run whose invitations this one accepts. It must not start without that run's bans."""
+    earlier_receipt_keys: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Of the phases that share `ticket_secret`. Unset, it leaves a stored checksum unchanged."""
 
     @classmethod
     def create(cls, secret: bytes | None = None) -> "Authority":
@@ -89,6 +91,7 @@ class Authority(msgspec.Struct, frozen=True, tag=True):
             ticket_secret=self.ticket_secret,
             accepts_hmac_tickets=self.accepts_hmac_tickets,
             predecessor_id=self.run_id,
+            earlier_receipt_keys=(self._receipt_key, *(self.earlier_receipt_keys or ())),
         )
 
     def descends_from(self, other: "Authority") -> bool:
@@ -134,9 +137,17 @@ class Authority(msgspec.Struct, frozen=True, tag=True):
             )
             credentials = replace(credentials, detector_secrets=detector_secrets)
         if name.startswith("verifier-"):
-            receipt_key = derive_secret(self.secret, "ledger receipt")
-            return replace(credentials, ticket_keys=self.ticket_keys, receipt_key=receipt_key)
+            return replace(
+                credentials,
+                ticket_keys=self.ticket_keys,
+                receipt_key=self._receipt_key,
+                earlier_receipt_keys=self.earlier_receipt_keys,
+            )
         return credentials
+
+    @property
+    def _receipt_key(self) -> bytes:
+        return derive_secret(self.secret, "ledger receipt")
 
     @property
     def _signing_key(self) -> Ed25519PrivateKey:

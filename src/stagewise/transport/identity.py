@@ -44,7 +44,8 @@ class Credentials(msgspec.Struct, frozen=True, tag=True):
     """By stage index. A coordinator needs them only for its backups."""
     ticket_keys: TicketKeys = TicketKeys(b"")
     receipt_key: bytes = b""
-    """Only verifiers have these two fields."""
+    earlier_receipt_keys: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
+    """As in `Authority`. Only verifiers have these three fields."""
 
     @property
     def generation(self) -> int:

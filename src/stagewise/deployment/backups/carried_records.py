@@ -46,7 +46,7 @@ def list_carried_records(
     for record in survivors.list_missing_records(state):
         append_record(record)
     for step in sorted(survivors.latest_state.pinned_steps - backup_state.pinned_steps):
-        with suppress(RecordError):  # The step precedes the backup's, or follows the run's last.
+        with suppress(RecordError):  # The step precedes the backup's.
             append_record(CheckpointPin(step, is_pinned=True))
     # It comes late, so that the ledger of a verifier with fewer sources is a prefix of this one.
     if restore.verifiers or restore.last_history_id > state.history_id:

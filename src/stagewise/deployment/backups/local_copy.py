@@ -46,6 +46,7 @@ def create_copy(backup: RunDirectory, members: tuple[str, ...], directory: Path)
     config, authority = backup.read_config(), create_copy_authority(backup)
     create_directory(directory)
     output = RunDirectory(directory)
+    output.copy_id_file.touch()  # `needs_copy` must find it beside any temporary file.
     count = len(config.cluster.coordinators)
     verifiers = select_members(config.cluster, members).verifiers
     addresses = _draw_other_addresses(

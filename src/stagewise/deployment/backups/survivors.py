@@ -63,7 +63,7 @@ class SurvivingExclusions(BanUnion):
         self.last_history_id = 0
         """The highest `LedgerState.history_id` in the sources."""
         self.latest_state = backup_state
-        """Of the backup, or of a later ledger of the run that is restored."""
+        """Of the last ledger of the copy that is restored. Without one, that of the backup."""
         if backup_state.succession:
             self._phases.add_link(backup_state.run_id, backup_state.succession.run_id)
 
@@ -165,7 +165,7 @@ class SurvivingExclusions(BanUnion):
         is_same_copy = self.latest_state.copy_id == self._copy_id  # A trial has not ended.
         recorded = self.latest_state.succession if is_same_copy else None
         succession = self._phases.find_recorded_succession(recorded)
-        if is_same_copy:
+        if is_same_copy or not self._copy_id:  # The original can get the backup of its trial.
             started_ids = {item.run_id for item in self._other_runs}
             succession = self._phases.infer_succession(succession, started_ids)
         return succession and replace(succession, verifiers=succession.verifiers or verifiers)
@@ -192,8 +192,12 @@ class SurvivingExclusions(BanUnion):
             self._evicted_ids.update(state.evictions)
             self.last_history_id = max(self.last_history_id, state.history_id)
             if state.copy_id == self._copy_id:
-                self.latest_state = max(self.latest_state, state, key=_rank_state)
+                self.latest_state = max(self.latest_state, state, key=self._rank_state)
         return get_exclusions(state)
+
+    def _rank_state(self, state: LedgerState) -> tuple[bool, int, int]:
+        """The epochs of a restored run exceed those of each earlier history of the same copy."""
+        return state.copy_id == self._copy_id, state.epoch, state.length
 
     def _read_ledger(self, path: Path) -> Exclusions:
         """Entries beyond the confirmed length count, because a node learns that length late."""
@@ -288,11 +292,6 @@ class SurvivingExclusions(BanUnion):
             yield
         except (DeploymentError, OSError, StorageError, msgspec.ValidationError) as error:
             self.errors.append(f"{source} may have further evictions or revocations: {error}")
-
-
-def _rank_state(state: LedgerState) -> tuple[int, int]:
-    """The epochs of a restored run exceed those of each earlier history."""
-    return state.epoch, state.length
 
 
 def _apply_entries(state: LedgerState, entries: Iterable[Entry]) -> None:

@@ -16,6 +16,8 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 
 FILE_NAME = "derivation.json"
+PARTIAL_PREFIX = ".partial-"
+"""Of the directories in which an export is staged, as in `stage_directory`."""
 
 
 class Derivation(msgspec.Struct, frozen=True):
@@ -79,6 +81,9 @@ def track_derivation(run_directory: RunDirectory, requested: Derivation | None) 
             f"`stagewise init {run_directory.path} --from-run {stored.weights_directory}` was "
             "interrupted. Repeat it with its other options, or use a new directory."
         )
+    if stored and requested:
+        for path in run_directory.path.glob(f"{PARTIAL_PREFIX}*"):
+            shutil.rmtree(path)
     if requested is None or has_credentials:
         yield False
         return

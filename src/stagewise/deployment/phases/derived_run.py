@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from stagewise.config import DataConfig, ModelConfig, OptimizerConfig, RunConfig
+from stagewise.config import ClusterConfig, DataConfig, ModelConfig, OptimizerConfig, RunConfig
 from stagewise.deployment.configuration.constraints import check_relations
 from stagewise.deployment.configuration.launch_settings import restore_quorum
 from stagewise.deployment.configuration.run_file import convert_settings, load_config
@@ -15,7 +15,7 @@ from stagewise.deployment.configuration.run_update import replace_history
 from stagewise.deployment.configuration.settings import SettingError, format_value
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import read_current_state
-from stagewise.deployment.phases.derivation import get_weights_path, read_derivation
+from stagewise.deployment.phases.derivation import PARTIAL_PREFIX, get_weights_path, read_derivation
 from stagewise.deployment.phases.lineage import Lineage, store_lineage
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import create_temporary_directory, rename_tree
@@ -60,8 +60,9 @@ def export_initial_weights(
     requested: SettingValues,
     tokenizer_name: str | None,
     allows_outdated: bool,
+    cluster: ClusterConfig | None = None,
 ) -> DerivedRun:
-    """`requested` has the operator's values for the new run."""
+    """`requested` has the operator's values for the new run. `cluster` replaces the source's."""
     from stagewise.data.tokenizer import load_tokenizer
     from stagewise.deployment.committed_model import open_committed_model
     from stagewise.deployment.run_data import extend_lineage
@@ -82,7 +83,7 @@ def export_initial_weights(
             f"changed to the data of revision {state.data.revision}. Copy the current run file "
             "and data to this machine, or name the new run's data with --set data.sources."
         )
-    config = replace(config, cluster=select_members(config.cluster, state.verifiers))
+    config = replace(config, cluster=cluster or select_members(config.cluster, state.verifiers))
     config = replace_history(restore_quorum(source, config), ())
     # Another `model.sequence_length` would otherwise cut the same text into other segments.
     split_length = config.data.split_length or config.model.sequence_length + 1
@@ -128,7 +129,7 @@ def update_initial_weights(
         return False
     step = None if ended.committed_step_count else 0  # A rollback can end the run at step 0.
     tokenizer_name = derivation.tokenizer_name and str(checkpoint)
-    with create_temporary_directory(run_directory.path) as directory:
+    with create_temporary_directory(run_directory.path, PARTIAL_PREFIX) as directory:
         staging, requested = directory / checkpoint.name, flatten_config(config)
         derived = export_initial_weights(source, step, staging, requested, tokenizer_name, False)
         if read_provenance(staging) != expected:

@@ -51,6 +51,7 @@ def create_inheritance(
             key: replace(item, evidence=_shift_evidence(item.evidence), step=0)
             for key, item in state.carried_evictions.items()
         },
+        backup_unix_time=state.backup_unix_time,
     )
 
 

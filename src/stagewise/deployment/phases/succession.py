@@ -13,7 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from stagewise.config import REMOVED_ADDRESS, RunConfig
+from stagewise.config import REMOVED_ADDRESS, ClusterConfig, RunConfig
 from stagewise.deployment.access.exclusions import repeat_exclusions, store_exclusions
 from stagewise.deployment.access.invitations import copy_invitation_batches, list_rotated_ids
 from stagewise.deployment.access.provisioning import provision_bundles
@@ -49,8 +49,13 @@ from stagewise.transport.peers import select_members
 logger = logging.getLogger(__name__)
 
 
-def begin_succession(source: RunDirectory, run_directory: RunDirectory, abandoned_id: str) -> None:
-    """Check that `source` can hand over its workers, and note it in `run_directory`."""
+def begin_succession(
+    source: RunDirectory, run_directory: RunDirectory, abandoned_id: str
+) -> ClusterConfig:
+    """Check that `source` can hand over its workers, and note it in `run_directory`.
+
+    Return its nodes, whose addresses the workers know.
+    """
     source.load_authority()
     state = _request_state(source)
     _check_successor(source, state, "", abandoned_id)
@@ -69,6 +74,7 @@ def begin_succession(source: RunDirectory, run_directory: RunDirectory, abandone
         if call_leader(source, GetStatus(), RunStatus).state in ("paused", "finished"):
             break
         time.sleep(START_RETRY_SECONDS)
+    return select_members(state.resolve_config(source.read_config()).cluster, state.verifiers)
 
 
 def check_stage_count(predecessor: Predecessor, config: RunConfig) -> None:
