@@ -15,6 +15,8 @@ The largest noise ratio of an honest upload of two microbatches, over 3 stages, 
 | σ = 2 | 39, with 4 violations | 1.15 | 64, with 4 violations | 1.71 |
 | A few gains of 50 | 12 | 0.55 | 5.8 | 0.48 |
 
+On separate processes, a checkpoint with σ = 2 and `int1` uploads had 62 refusals and no commit before, and 15 commits without a refusal after.
+
 **A massive embedding channel** no longer reproduces its ratio of 244. With one channel 30 or 1,000 times larger, constant or not, the ratio was at most 1.0 before and after this change, with `int6` hand-offs.
 With `int8` it reaches 2.7 at a hidden size of 64, where the codec's outliers cannot hold the whole channel. The limit of a violation is 16. Embeddings of 2 × 10⁻⁶ give 500, but their gradient is damped, so they are only outliers.
 

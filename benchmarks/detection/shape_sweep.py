@@ -6,7 +6,7 @@
 It runs the checks without nodes or audits. A cell of a hand-off has the largest distance of a
 cohort's median from the baseline, as a fraction of the threshold: above 1, the step is refused.
 A cell of an upload has the largest noise ratio. `large/*` runs step 0 of the first, the second and
-the last stage only, in about 10 GB. `checkpoint/*` needs the `huggingface` extra.
+the last stage only, in up to 19 GB. `checkpoint/*` needs the `huggingface` extra.
 """
 
 import argparse
