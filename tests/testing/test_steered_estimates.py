@@ -10,6 +10,7 @@ from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.transport.link import LinkProfile
+from stagewise.verifier.maintenance import WorkerMaintenance
 from stagewise.worker.session import Session
 from tests.verifier.test_scheduling import SMALL_RUN, create_harness, measure_commit_intervals
 
@@ -65,6 +66,8 @@ def test_p9_auditor_that_catches_up_during_an_attempt_cannot_stall_the_run(monke
         return replies
 
     monkeypatch.setattr(Session, "_execute_batch", withhold_last_delta)
+    # The backoff of repeated downloads would postpone the attack by hundreds of attempts.
+    monkeypatch.setattr(WorkerMaintenance, "_has_enough_workers", lambda _: False)
     with create_harness(10, "training.max_steps_in_flight=1") as harness:
         for peer in harness.cluster.workers:
             peer.link.profile = LinkProfile(1e9, 1e9, 0.1)
