@@ -10,7 +10,7 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.detection.quorum import SAFE_QUORUM_SIZE
-from stagewise.detection.worker_states import State
+from stagewise.detection.worker_states import MIN_BACKOFF_ATTEMPTS, State
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.timing import SHARE_KINDS, RequestKind
 
@@ -117,8 +117,10 @@ class Selector:
         if not (candidates := [*reliable, *substitutes] or without_strike or prompt):
             return Selection({})
         candidates = self._select_within_ratio(candidates, live, MAX_DURATION_RATIO) or candidates
-        # A slower worker does not replace one in backoff, which must cost no more than its absence.
-        worker_count = sum(get_state(link.worker_id) is not State.BACKOFF for link in prompt)
+        # A long backoff must cost no more than an absence, so no slower worker replaces it.
+        end_number = self._detector.attempt_number + MIN_BACKOFF_ATTEMPTS
+        records = (self._detector.get_record(link.worker_id) for link in prompt)
+        worker_count = sum(record.backoff_end <= end_number for record in records)
         worker_count = max(worker_count, len(candidates)) + sum(link.is_overdue for link in live)
         min_count = math.ceil(participation * worker_count)
         selected = self._select_fastest_links(candidates, min_count, depth)
