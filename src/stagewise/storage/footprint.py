@@ -27,8 +27,8 @@ SCALE_OVERHEAD = 1 / 16
 MAX_AUTO_UPLOAD_BYTES = 128 << 20
 """`auto` selects no larger upload, because a verifier holds all those of its open attempts."""
 MIN_LARGE_REPLICA_BYTES = 256 << 20
-"""From this size, a stage keeps only its newest replica in memory. The steps of a smaller stage are
-so short that a `Plan` can overtake one of an older version."""
+"""From this size, a stage has two replicas in memory: the newest, and the previous or the next. The
+steps of a smaller stage are so short that a `Plan` can overtake one of an older version."""
 MIN_DELTA_COUNT = 8
 UPLOAD_BUDGET_BYTES = 4_500_000_000
 """Beyond this total, only the oldest open attempt of a stage requests uploads."""

@@ -2,6 +2,8 @@
 
 import asyncio
 import dataclasses
+import threading
+from typing import Any
 
 import msgspec
 
@@ -72,6 +74,7 @@ class Stage:
         """A `ReplicaState` until `complete_state`."""
         self._has_whole_state = asyncio.Event()
         self._is_prepare_waiting = False
+        self._optimizer_lock = threading.Lock()
         self.workers = StageWorkers(host, config, self._codecs, state, detector)
 
     async def run_flow(
@@ -122,7 +125,8 @@ class Stage:
         attempt.release_uploads()
         attempt.reduction.gradient_sum = None  # `apply_gradient` overwrites it.
         arguments = (state, self._layout, self._config, gradient_sum, request.gradient_norm)
-        update = await run_blocking(apply_gradient, *arguments, request.gradient_divisor)
+        self.workers.feed.release_replicas(state.version)  # The next one reuses the memory.
+        update = await run_blocking(self._run_optimizer, *arguments, request.gradient_divisor)
         if divergence := await run_blocking(find_divergence, state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
         if any(map(self._detector.count_strikes, attempt.reduction.auditors.quorum.trusted_ids)):
@@ -241,6 +245,11 @@ class Stage:
             relay_count=len(workers.relays.list_usable_names()),
             download=workers.feed.get_download_blob(),
         )
+
+    def _run_optimizer(self, *arguments: Any) -> StateUpdate:
+        """The thread of a cancelled `Prepare` continues, and the footprint counts only one."""
+        with self._optimizer_lock:
+            return apply_gradient(*arguments)
 
     async def _wait_for_whole_state(self) -> StageState:
         if isinstance(self.state, ReplicaState):

@@ -72,7 +72,9 @@ class ReplicaFeed:
         self._get_attempt_number = get_attempt_number
         self._is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
         self._codec = codec
-        self._replicas = deque([_get_replica(state)], maxlen=max_steps_in_flight)
+        # A `Plan` can arrive after the commit that follows its version.
+        max_count = min(2, max_steps_in_flight) if self._is_large else max_steps_in_flight
+        self._replicas = deque([_get_replica(state)], maxlen=max_count)
         # With one more, a probe can still start after its attempt has ended.
         self._retained_count = max_steps_in_flight + 1
         self._deltas: dict[str, WeightsDelta] = {}
@@ -89,9 +91,14 @@ class ReplicaFeed:
 
     def find_replica(self, version: int) -> Replica | None:
         """A large stage also releases its older replicas. Open attempts need only their hashes."""
-        while self._is_large and len(self._replicas) > 1 and self._replicas[0].version < version:
-            self._replicas.popleft()
+        self.release_replicas(version)
         return next((replica for replica in self._replicas if replica.version == version), None)
+
+    def release_replicas(self, min_version: int) -> None:
+        """In a large stage, keep only the newest replica and those from `min_version` on."""
+        replicas = self._replicas
+        while self._is_large and len(replicas) > 1 and replicas[0].version < min_version:
+            replicas.popleft()
 
     def publish_state(self, state: StageState, delta: memoryview) -> None:
         """Advance by one committed step."""
