@@ -69,12 +69,28 @@ def _convert_integer(name: str, value: int) -> int:
         raise RunError(f"{name} is {value!r}, and must be an integer") from None
 
 
+def _check_text(name: str, value: str) -> str:
+    """An unpaired surrogate, as in an undecodable file name, has no encoding in a message."""
+    try:
+        str.encode(value)
+    except (TypeError, UnicodeEncodeError):
+        raise RunError(f"{name} is {value!r}, and must be a string of valid Unicode") from None
+    return value
+
+
+def _convert_path(name: str, value: str | os.PathLike[str]) -> str:
+    path = os.fspath(value) if isinstance(value, os.PathLike) else value
+    if not isinstance(path, str) or "\0" in path:
+        raise RunError(f"{name} is {value!r}, and must be a path")
+    return path
+
+
 class Run:
     """The operator's commands on a run directory. Methods block, and threads may share a `Run`."""
 
     @_wrap_request
     def __init__(self, directory: str | os.PathLike[str]) -> None:
-        self._directory = RunDirectory(Path(directory).absolute())
+        self._directory = RunDirectory(Path(_convert_path("directory", directory)).absolute())
         self._directory.refuse_backup()
         self._directory.read_config()
 
@@ -94,8 +110,7 @@ class Run:
         is_trusted: bool = False,
     ) -> list[invitations.IssuedInvitation]:
         """Like `stagewise invite`. `expires` may also be a `datetime` or a `timedelta`."""
-        if not isinstance(label, str):
-            raise RunError(f"label is {label!r}, and must be a string")
+        _check_text("label", label)
         count = _convert_integer("count", count)
         stage_index = None if stage_index is None else _convert_integer("stage_index", stage_index)
         return invitations.issue_invitations(
@@ -107,6 +122,8 @@ class Run:
         self, *, label: str | None = None, allows_outdated: bool = False
     ) -> list[invitations.InvitationStatus]:
         """Return the invitations of all operators, or only those with `label`."""
+        if label is not None:
+            _check_text("label", label)
         statuses = invitations.get_invitations(self._directory, allows_outdated)
         return [status for status in statuses if label in (None, status.label)]
 
@@ -117,6 +134,10 @@ class Run:
         """Revoke the unused ones of `ids_or_texts` or `label`, and the trust of the used ones."""
         if bool(ids_or_texts) == (label is not None):
             raise RunError("give either ids_or_texts or label")
+        for item in ids_or_texts:
+            _check_text("an item of ids_or_texts", item)
+        if label is not None:
+            _check_text("label", label)
         return invitations.revoke_invitations(self._directory, ids_or_texts, label)
 
     @_wrap_request
@@ -135,8 +156,9 @@ class Run:
         """Evict a worker permanently. The volunteer sees `reason`."""
         if not isinstance(worker_id, int) or not 0 <= worker_id < 2**63:
             raise RunError(f"worker_id is {worker_id!r}, and must be the integer ID of a worker")
+        request = EvictWorker(int(worker_id), _check_text("reason", str(reason)))
         with advise_repetition(self._directory):
-            call_leader(self._directory, EvictWorker(worker_id, str(reason)), Done)
+            call_leader(self._directory, request, Done)
             store_eviction(self._directory, worker_id)
 
     @_wrap_request
@@ -153,8 +175,9 @@ class Run:
         from stagewise.deployment.exports.export import export_step
 
         try:
-            location = parse_location(os.fspath(output))
+            location = parse_location(_convert_path("output", output))
         except ValueError as error:
             raise RunError(f"output is invalid: {error}") from error
-        name = None if tokenizer is None else os.fspath(tokenizer)
+        name = None if tokenizer is None else _convert_path("tokenizer", tokenizer)
+        step = None if step is None else _convert_integer("step", step)
         return export_step(self._directory, location, step, dtype, name, allows_outdated)

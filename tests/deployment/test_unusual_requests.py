@@ -27,6 +27,25 @@ def test_client_accepts_or_refuses_a_path_as_tokenizer(tmp_path):
         stagewise.Run(directory).export_model(tmp_path / "model", tokenizer=tmp_path / "missing")
 
 
+@pytest.mark.parametrize(
+    "send_request",
+    [
+        lambda run: run.create_invitations(label="\ud800"),
+        lambda run: run.list_invitations(label=5),
+        lambda run: run.revoke_invitations(["id"]),
+        lambda run: run.revoke_invitations(label=5),
+        lambda run: run.evict_worker(0, "\ud800"),
+        lambda run: run.export_model(None),
+        lambda run: run.export_model("model", step="0"),
+        lambda run: stagewise.Run("a\0"),
+    ],
+)
+def test_client_names_an_argument_of_the_wrong_type(tmp_path, send_request):
+    invoke_command("init", tmp_path, "--preset=tiny")
+    with pytest.raises(stagewise.RunError, match=", and must be a"):
+        send_request(stagewise.Run(tmp_path))
+
+
 def test_live_run_is_not_reported_as_stopped_after_a_rotation(tmp_path):
     with Machines(tmp_path, 1) as machines:
         machines.start_run()
