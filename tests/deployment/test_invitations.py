@@ -3,7 +3,7 @@
 import json
 import re
 
-from stagewise.deployment.errors import EXIT_EVICTED
+from stagewise.deployment.errors import EXIT_EVICTED, EXIT_REFUSED
 from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines, wait_until
@@ -16,7 +16,7 @@ def list_invitations(machines, field_name):
 
 def read_refusal(machines, name, invitation):
     machines.start_worker(name, invitation)
-    assert machines.processes[name].wait() == 1
+    assert machines.processes[name].wait() == EXIT_REFUSED
     return machines.read_output(name)
 
 

@@ -3,11 +3,12 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from stagewise.config import ClusterConfig
-from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.errors import EXIT_EVICTED, EXIT_REFUSED, DeploymentError
 from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
     KEY_FILE_NAME,
@@ -15,6 +16,7 @@ from stagewise.deployment.nodes.volunteer import (
     open_identity,
     read_invitation,
     read_known_verifiers,
+    record_refusal,
     save_invitation,
     save_known_verifiers,
 )
@@ -84,3 +86,21 @@ def test_each_worker_of_a_machine_finds_a_free_identity_of_the_latest_run(tmp_pa
         assert find_last_state_directory(tmp_path) == directories[1]
         with open_identity(directories[1]):
             assert find_last_state_directory(tmp_path) is None
+
+
+def test_evicted_identity_is_selected_only_if_its_run_has_no_other(tmp_path):
+    _, valid, evicted = directories = [tmp_path / name for name in ("old/a", "run/b", "run/a")]
+    for unix_time, directory in enumerate(directories):
+        save_invitation(directory, INVITATION)
+        os.utime(directory / INVITATION_FILE_NAME, (unix_time, unix_time))
+    record_refusal(evicted)
+    assert find_last_state_directory(tmp_path) == valid
+    with open_identity(valid):
+        assert find_last_state_directory(tmp_path) == evicted
+    save_invitation(evicted, INVITATION)
+    assert find_last_state_directory(tmp_path) == evicted
+
+
+def test_unit_restarts_after_no_permanent_refusal():
+    unit = Path(__file__).parents[2].joinpath("deploy/stagewise-worker.service").read_text()
+    assert f"RestartPreventExitStatus={EXIT_EVICTED} {EXIT_REFUSED}\n" in unit

@@ -14,7 +14,8 @@ import psutil
 import pytest
 
 from stagewise import __version__
-from stagewise.deployment.errors import EXIT_EVICTED
+from stagewise.deployment.errors import EXIT_EVICTED, EXIT_REFUSED
+from stagewise.deployment.nodes.volunteer import REFUSAL_FILE_NAME
 from stagewise.volunteer.data_usage import DataUsage
 from stagewise.worker.replica_cache import CACHE_DIRECTORY
 from tests.cluster import STAGEWISE_COMMAND, invoke_command
@@ -22,12 +23,11 @@ from tests.deployment.machines import TIMEOUT_SECONDS, Machines, wait_until
 
 # Each SIGUSR1 moves the local time by 12 hours.
 TIME_ZONE_PROGRAM = """
-import itertools, os, signal, time
+import itertools, os, signal
 from stagewise.cli.main import main
 
 def change_zone(*_, zones=itertools.cycle(["UTC+0", "UTC+12"])):
     os.environ["TZ"] = next(zones)
-    time.tzset()
 
 change_zone()
 signal.signal(signal.SIGUSR1, change_zone)
@@ -88,7 +88,7 @@ def test_command_alone_rejoins_with_the_last_valid_invitation(machines, start_wo
     invoke_command("revoke", revoked, "--run-dir", machines.operator)
     refused = start_worker(stdin=subprocess.PIPE)
     refused.communicate(revoked.encode())
-    assert refused.returncode == 1 and "revoked" in machines.read_output("worker")
+    assert refused.returncode == EXIT_REFUSED and "revoked" in machines.read_output("worker")
     start_worker()
     assert wait_for_work(machines)["worker_id"] == worker["worker_id"]
     assert (get_state_directory(machines) / "invitation").stat().st_mode & 0o077 == 0
@@ -156,6 +156,7 @@ def test_errors_of_the_computing_process_keep_their_exit_status(machines, start_
     process = start_worker(*arguments)
     invoke_command("evict", wait_for_work(machines)["worker_id"], machines.operator, "--reason=xyz")
     assert process.wait(TIMEOUT_SECONDS) == EXIT_EVICTED and "xyz" in machines.read_output("worker")
+    assert (get_state_directory(machines) / REFUSAL_FILE_NAME).exists()
 
 
 @pytest.mark.parametrize(("preset", "expected"), [("tiny", "0-15, of the 16"), ("7B", "none, of")])

@@ -4,23 +4,43 @@ import asyncio
 import contextlib
 import datetime
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from unittest import mock
 
 import pytest
 
 from stagewise.cli import worker_invitation
-from stagewise.deployment.nodes.volunteer import open_identity, save_invitation
+from stagewise.deployment.errors import EXIT_REFUSED
+from stagewise.deployment.nodes.volunteer import (
+    open_identity,
+    read_reservation,
+    save_invitation,
+    save_reservation,
+)
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.records import InvitationBatch
 from stagewise.testing.simulator.loop import run_in_virtual_time
+from stagewise.transport.invitation import (
+    Ticket,
+    create_invitation,
+    format_invitation,
+    open_ticket,
+    parse_invitation,
+)
+from stagewise.verifier.ticket_expiry import (
+    RESERVATION_SECONDS,
+    create_reservation,
+    is_ticket_expired,
+)
 from stagewise.volunteer.data_usage import DataUsage
 from stagewise.volunteer.hours import parse_hours
-from stagewise.volunteer.supervisor import Limits, Supervisor
+from stagewise.volunteer.supervisor import RESERVATION_RETRY_SECONDS, Limits, Supervisor
 from stagewise.worker.node import run_worker
 from tests.deployment.machines import Machines, wait_until
 from tests.deployment.test_volunteer import INVITATION
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first start is already drained")
 def test_first_start_outside_the_hours_contacts_the_run(tmp_path):
     host = mock.Mock(random=random.Random(0))
     host.network.connect = mock.AsyncMock(side_effect=ConnectionError)
@@ -39,6 +59,66 @@ def test_first_start_outside_the_hours_contacts_the_run(tmp_path):
     assert host.network.connect.called
 
 
+def test_failed_reservation_is_repeated_during_the_pause(tmp_path, monkeypatch):
+    monkeypatch.setattr(asyncio, "to_thread", mock.AsyncMock())
+    errors = ["no verifier answered", None]
+
+    async def run_node(progress, drain):
+        progress.reservation_error = errors.pop(0)
+
+    async def run_at_noon():
+        limits, noon = Limits(parse_hours("22:00-07:00")), datetime.datetime(2030, 1, 1, 12)
+        supervisor = Supervisor(run_node, limits, DataUsage(tmp_path), lambda: noon)
+        asyncio.get_running_loop().call_later(2.5 * RESERVATION_RETRY_SECONDS, supervisor.stop.set)
+        await supervisor.run()
+
+    run_in_virtual_time(run_at_noon())
+    assert not errors
+
+
+def test_reservation_extends_the_expiry_for_one_key_and_a_limited_time():
+    key, ticket = b"key", Ticket("first", None, expiry_unix_time=1000)
+    arguments = [(key, ticket, b"a"), (key, ticket, b"b"), (key, Ticket("second", None), b"a")]
+    assert len({create_reservation(*item) for item in (*arguments, (b"", ticket, b"a"))}) == 4
+    ledger = mock.Mock(invitation_batches={})
+    for unix_time, expected in [(1000, False), (1000 + RESERVATION_SECONDS, True)]:
+        assert is_ticket_expired(ticket, None, ledger, unix_time, is_reserved=True) == expected
+
+
+@pytest.mark.parametrize(
+    ("unix_time", "label", "expected"), [(1000, "a", True), (999, "a", False), (1000, "b", False)]
+)
+def test_replacement_of_an_expired_invitation_ends_its_reservation(unix_time, label, expected):
+    batches = InvitationBatch(0, "a", ("first",)), InvitationBatch(unix_time, label, ("second",))
+    ledger = mock.Mock(invitation_batches=dict(enumerate(batches)))
+    ticket = Ticket("first", None, expiry_unix_time=1000)
+    assert is_ticket_expired(ticket, None, ledger, 1001, is_reserved=True) == expected
+
+
+def test_reserved_invitation_admits_only_its_key_after_the_expiry(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        run_directory = RunDirectory(machines.operator)
+        authority, cluster = run_directory.load_authority(), run_directory.read_config().cluster
+        invitation = create_invitation(authority, cluster, expiry_unix_time=int(time.time()) - 1)
+        with open_identity(tmp_path / "first") as key:
+            credentials = authority.issue_credentials("verifier-0")
+            ticket = open_ticket(authority.ticket_keys, invitation.ticket)
+            content = create_reservation(credentials.receipt_key, ticket, key.public_key)
+        with open_identity(tmp_path / "second"):
+            for name in ("first", "second"):
+                save_reservation(tmp_path / name, invitation, content)
+        hour, text = datetime.datetime.now().hour, format_invitation(invitation)
+        machines.start_worker("second", text)
+        machines.start_worker("paused", text, f"--hours={(hour + 6) % 24}-{(hour + 7) % 24}")
+        for name in ("second", "paused"):
+            assert machines.processes[name].wait() == EXIT_REFUSED
+            assert "This invitation expired" in machines.read_output(name)
+        machines.start_worker("first", text)
+        machines.wait_for_status(lambda status: status["workers"])
+
+
 def test_first_start_outside_the_hours_adds_no_member(tmp_path):
     """Before a stage's first commit, every enrolled worker counts toward its quorum."""
     hour = datetime.datetime.now().hour
@@ -46,9 +126,10 @@ def test_first_start_outside_the_hours_adds_no_member(tmp_path):
         machines.start_run()
         machines.wait_for_status(lambda status: status["settings"])
         option = f"--hours={(hour + 6) % 24}-{(hour + 7) % 24}"
-        machines.start_worker("worker", machines.create_invitation(), option)
+        machines.start_worker("worker", invitation := machines.create_invitation(), option)
         wait_until(lambda: ":00: outside --hours" in machines.read_output("worker"))
         assert machines.get_status()["workers"] == []
+        assert read_reservation(tmp_path / "worker", parse_invitation(invitation))
 
 
 def test_concurrent_rejoins_select_different_state_directories(tmp_path, monkeypatch):

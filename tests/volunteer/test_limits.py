@@ -11,6 +11,7 @@ import pynvml
 import pytest
 
 from stagewise.cli.worker_display import MAX_TASK_GAP_SECONDS, StatusRows
+from stagewise.protocol.worker import FINISHED_ACTIVITY, TRAINING_ACTIVITY, Progress
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.volunteer.data_usage import USAGE_FILE_NAME, DataUsage
 from stagewise.volunteer.gpu_usage import RETURN_DELAY_SECONDS, YIELD_DELAY_SECONDS, GpuMonitor
@@ -18,6 +19,7 @@ from stagewise.volunteer.hours import parse_hours
 from stagewise.volunteer.process import CHILD_MODULE_NAME
 from stagewise.volunteer.supervisor import Limits, Pause, Supervisor
 from stagewise.worker.errors import MEMORY_REMEDY, WorkerError
+from stagewise.worker.session import Session
 
 START_TIME = datetime.datetime(2030, 12, 31, 23, 57)
 
@@ -152,3 +154,16 @@ def test_display_names_the_cause_and_the_duration_of_idleness(tmp_path, monkeypa
     assert status.create_rows()["now"].startswith("testing the device")
     supervisor.progress.worker_id = 0
     assert status.create_rows()["now"].startswith("finishing the current work")
+
+
+def test_worker_names_the_end_of_a_run_whose_nodes_have_stopped(tmp_path):
+    supervisor = Supervisor(mock.Mock(), Limits(), DataUsage(tmp_path))
+    session = Session(*(mock.Mock() for _ in range(3)), supervisor.progress)
+    for message, expected in [
+        (Progress(2, 0, FINISHED_ACTIVITY), True),
+        (Progress(2, 0, "waiting for the run", has_leader=False), True),
+        (Progress(2, 0, TRAINING_ACTIVITY), False),
+    ]:
+        session._accept_request(message)
+        supervisor.progress.activity = "connecting to the run"
+        assert (FINISHED_ACTIVITY in StatusRows(supervisor).create_rows()["now"]) == expected

@@ -1,5 +1,6 @@
 """Workers that share the memory of a machine, of a container, or with an Apple GPU."""
 
+import sys
 import weakref
 from types import SimpleNamespace
 from unittest import mock
@@ -13,7 +14,11 @@ from stagewise.model.executor import StageExecutor
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import Forward
 from stagewise.transport import memory
-from stagewise.worker.device import create_spare_memory_meter, create_tested_executor
+from stagewise.worker.device import (
+    RESERVED_MEMORY_FRACTION,
+    create_spare_memory_meter,
+    create_tested_executor,
+)
 from stagewise.worker.engine import Engine
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.health import is_out_of_memory
@@ -28,6 +33,7 @@ def machine(monkeypatch, tmp_path):
     state = SimpleNamespace(total=AMPLE_BYTES, available=AMPLE_BYTES, rss=0)
     monkeypatch.setattr(psutil, "virtual_memory", lambda: state)
     monkeypatch.setattr(psutil.Process, "memory_info", lambda _: state)
+    monkeypatch.setattr("stagewise.worker.device._measure_program_bytes", lambda: 0)
     monkeypatch.setattr(memory, "_CGROUP_ROOT", tmp_path)
     monkeypatch.setattr(memory, "_CGROUP_MEMBERSHIP_FILE", tmp_path / "membership")
     (tmp_path / "membership").write_text("0::/service\n")
@@ -55,7 +61,10 @@ def test_caches_of_workers_that_start_together_fit_the_machine(machine, worker_c
     assert worker_count * required_bytes < sum(sizes) < machine.total
 
 
-def test_worker_releases_cached_weights_when_another_program_takes_memory(machine, monkeypatch):
+@pytest.mark.parametrize("has_error", [False, True])
+def test_worker_releases_cached_weights_when_another_program_takes_memory(
+    machine, monkeypatch, has_error
+):
     monkeypatch.setattr("stagewise.worker.replicas.MIN_LARGE_REPLICA_BYTES", 0)
     executor, prepared = StageExecutor(LAYOUT), weakref.WeakSet()
     load_weights = StageExecutor.load_weights
@@ -74,8 +83,13 @@ def test_worker_releases_cached_weights_when_another_program_takes_memory(machin
         request = Forward(attempt, version.replica_hash, [0], payloads, [b""], 0, number)
         engine.execute_batch([request])
     assert len(prepared) == 5
-    machine.available = 0
-    engine.execute_batch([last_delta])
+    if has_error:
+        monkeypatch.setattr(engine, "_dispatch_batch", mock.Mock(side_effect=MemoryError))
+        with pytest.raises(MemoryError):
+            engine.execute_batch([last_delta])
+    else:
+        machine.available = 0
+        engine.execute_batch([last_delta])
     assert len(prepared) <= 3
 
 
@@ -87,6 +101,21 @@ def test_limit_of_a_cgroup_is_shared_with_its_other_processes(machine, tmp_path,
     machine.rss = 100
     assert memory.measure_usable_memory() == 700
     assert memory.measure_usable_memory(reserved_fraction=0.25) == 450
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux reports resource limits")
+def test_caches_leave_a_reserve_below_a_resource_limit(machine, monkeypatch):
+    monkeypatch.setattr(psutil.Process, "rlimit", lambda process, kind: (1000, 1000))
+    machine.rss, machine.data, machine.vms = 100, 200, 300
+    assert memory.measure_usable_memory() == 800
+    assert memory.measure_usable_memory(RESERVED_MEMORY_FRACTION) == 550
+
+
+def test_caches_leave_the_memory_of_the_program(machine, monkeypatch):
+    meter = create_spare_memory_meter(StageExecutor(LAYOUT))
+    expected = meter() - 2**28
+    monkeypatch.setattr("stagewise.worker.device._measure_program_bytes", lambda: 2**28)
+    assert meter() == expected
 
 
 def test_stage_must_fit_the_limit_of_an_apple_gpu(machine, mps):

@@ -45,7 +45,7 @@ class SyntheticEngine:
 
     max_share_size = estimated_share_size = MAX_SHARE_SIZE
     max_batch_size = depth = 1
-    has_device_memory = False
+    has_device_memory = has_unfinished_share = False
 
     def __init__(
         self, layout: StageLayout, compression: CompressionConfig, result_size: int

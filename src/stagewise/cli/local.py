@@ -27,6 +27,8 @@ from stagewise.protocol.status import REFUSED_SETTINGS_PREFIX
 if TYPE_CHECKING:
     from stagewise.launcher.cluster import LocalCluster
 
+FINISH_NOTICE_SECONDS = 3.0
+"""Several polls and `Progress` messages, which tell invited workers that the run is finished."""
 SHORTHAND_KEYS = {
     "steps": "training.step_count",
     "workers_per_stage": "local.workers_per_stage",
@@ -141,6 +143,8 @@ def _follow_progress(cluster: "LocalCluster") -> bool:
                     # Before the election, the ledger lacks a pending data revision.
                     is_finished = current.committed_step_count >= current.target_step_count
                     if is_finished and current.is_current:
+                        if len(current.workers) > len(cluster.list_nodes("worker")):
+                            time.sleep(FINISH_NOTICE_SECONDS)
                         return True
                 time.sleep(POLL_INTERVAL_SECONDS)
         except KeyboardInterrupt:

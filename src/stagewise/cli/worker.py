@@ -19,11 +19,12 @@ from stagewise.cli.options import OUTPUT_DIRECTORY, PRESET_NAME
 from stagewise.cli.worker_display import create_worker_console, display_progress
 from stagewise.cli.worker_invitation import select_invitation
 from stagewise.cli.worker_output import queue_standard_streams
-from stagewise.deployment.errors import EXIT_EVICTED
+from stagewise.deployment.errors import EXIT_EVICTED, EXIT_REFUSED
 from stagewise.deployment.nodes.volunteer import (
     INVITATION_FILE_NAME,
     discard_unused_invitation,
     open_identity,
+    record_refusal,
     save_invitation,
 )
 from stagewise.transport.system import run_event_loop
@@ -44,7 +45,8 @@ from stagewise.worker.status import WorkerProgress
 LOG_FILE_NAME = "worker.log"
 EVICTION_NOTICE = (
     "An eviction is permanent. The operator has the same evidence. "
-    "`stagewise worker -` asks for a new invitation."
+    "`stagewise worker -` asks for a new invitation. If this profile has another worker of the "
+    "run, `stagewise worker` now rejoins as that one."
 )
 
 
@@ -162,8 +164,10 @@ def command(
         with _exit_on_worker_error():
             try:
                 run_event_loop(_run_with_display(supervisor, output))
-            except RefusedInvitationError:
-                discard_unused_invitation(directory)
+            except (EvictedError, RefusedInvitationError) as error:
+                record_refusal(directory)
+                if isinstance(error, RefusedInvitationError):
+                    discard_unused_invitation(directory)
                 raise
         click.echo(_describe_departure(supervisor.progress))
 
@@ -191,7 +195,8 @@ def _exit_on_worker_error() -> Iterator[None]:
         if isinstance(error, UnusableDeviceError):
             failure = click.BadParameter(failure.message, param_hint="--device")
         failure.show()
-        raise SystemExit(failure.exit_code) from None
+        is_refused = isinstance(error, RefusedInvitationError)
+        raise SystemExit(EXIT_REFUSED if is_refused else failure.exit_code) from None
 
 
 def _describe_departure(progress: WorkerProgress) -> str:

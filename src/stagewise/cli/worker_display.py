@@ -12,7 +12,7 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 
 from stagewise.cli.formatting import create_console, escape_text, format_duration
-from stagewise.protocol.worker import TRAINING_ACTIVITY
+from stagewise.protocol.worker import FINISHED_ACTIVITY, TRAINING_ACTIVITY
 from stagewise.volunteer.supervisor import Pause, Supervisor
 from stagewise.worker.status import WorkerProgress
 
@@ -91,6 +91,8 @@ def _describe_progress(progress: WorkerProgress) -> dict[str, str]:
         rows["audited"] = f"{progress.audited_count:,} microbatches"
         rows["credit"] = f"{progress.accepted_count + progress.audited_count:,}"
         rows["step"] = str(progress.step)
+    if progress.reservation_error:
+        rows["invitation"] = f"not reserved yet ({escape_text(progress.reservation_error)})"
     if progress.device_name:
         rows["device"] = progress.device_name
     if progress.downloaded_bytes < progress.download_total_bytes:
@@ -100,6 +102,8 @@ def _describe_progress(progress: WorkerProgress) -> dict[str, str]:
 
 
 def _describe_activity(progress: WorkerProgress, idle_seconds: float) -> str:
+    if progress.is_run_finished and progress.verifier is None:
+        return f"{FINISHED_ACTIVITY}; the worker rejoins if it continues, and Ctrl-C leaves"
     if progress.activity != TRAINING_ACTIVITY or idle_seconds < MAX_TASK_GAP_SECONDS:
         return escape_text(progress.activity)
     if count := progress.backoff_attempt_count:

@@ -39,6 +39,7 @@ MAX_SHARE_SIZE = 2**31 - 1
 ShareSize = Annotated[int, msgspec.Meta(gt=0, le=MAX_SHARE_SIZE)]
 DIGEST_SIZE = 32
 TRAINING_ACTIVITY = "training"
+FINISHED_ACTIVITY = "the run is finished"
 BACKWARD_PASS_COUNT = 3
 """The time of a backward pass with its weight gradient, in forward passes."""
 ENCODING_PASS_COUNT = 5
@@ -107,6 +108,21 @@ class Join(Message, frozen=True):
     """The content of the worker's latest `LedgerReceipt`."""
     oversized_stages: tuple[int, ...] = ()
     """The indices of the stages that exceed the worker's memory, once it knows the model."""
+    reservation: Annotated[bytes, msgspec.Meta(max_length=DIGEST_SIZE)] = b""
+    """The content of the `Reservation` of `ticket` for this key."""
+
+
+class Reserve(Message, frozen=True):
+    """Replaces the `Join` of a new worker that cannot serve yet, and so must not be a member."""
+
+    public_key: bytes
+    ticket: bytes
+
+
+class Reservation(Message, frozen=True):
+    """The reply to `Reserve`. It proves that the key presented the ticket before its expiry."""
+
+    content: bytes
 
 
 class Admission(Message, frozen=True):
@@ -475,6 +491,7 @@ WORKER_MESSAGES = (
     JoinChannel,
     Hello,
     Join,
+    Reserve,
     Ready,
     ShareLimit,
     DeviceSpeed,

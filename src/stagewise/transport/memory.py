@@ -22,19 +22,25 @@ def measure_machine_memory() -> tuple[int, int]:
 def measure_usable_memory(reserved_fraction: float = 0.0) -> int:
     """Return the bytes that this process holds plus those that it can still obtain.
 
-    `reserved_fraction` of the memory of the machine, and of each cgroup, must stay available.
+    `reserved_fraction` of the machine's memory, and of each limit, must stay available.
     """
-    process, (resident_bytes, available_bytes) = psutil.Process(), measure_machine_memory()
+    resident_bytes, available_bytes = measure_machine_memory()
     if reserved_fraction:
         available_bytes -= int(reserved_fraction * psutil.virtual_memory().total)
     limits = [resident_bytes + available_bytes]
     if sys.platform == "linux":
-        for limit, used_bytes in _read_cgroup_limits():
+        for limit, used_bytes in (*_read_cgroup_limits(), *_read_resource_limits()):
             other_bytes = max(0, used_bytes - resident_bytes)
             limits.append(limit - other_bytes - int(reserved_fraction * limit))
-        rlimits = (process.rlimit(kind)[0] for kind in (psutil.RLIMIT_AS, psutil.RLIMIT_DATA))
-        limits += (limit for limit in rlimits if limit >= 0)  # `RLIM_INFINITY` is -1.
     return max(0, min(limits))
+
+
+def _read_resource_limits() -> Iterator[tuple[int, int]]:
+    """Yield the limits of `ulimit -v` and `-d`, with the mapped bytes that count against each."""
+    process = psutil.Process()
+    for kind, field_name in ((psutil.RLIMIT_AS, "vms"), (psutil.RLIMIT_DATA, "data")):
+        if (limit := process.rlimit(kind)[0]) >= 0:  # `RLIM_INFINITY` is -1.
+            yield limit, getattr(process.memory_info(), field_name)
 
 
 def _read_cgroup_limits() -> Iterator[tuple[int, int]]:

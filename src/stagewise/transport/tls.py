@@ -36,7 +36,7 @@ from stagewise.transport.server_sockets import create_server_sockets
 from stagewise.transport.striping.receiver import StripeAcceptor
 from stagewise.transport.striping.sender import StripeSender
 from stagewise.transport.token_bucket import TokenBucket
-from stagewise.transport.traffic import PROCESS_TRAFFIC
+from stagewise.transport.traffic import PROCESS_TRAFFIC, TCP_HANDSHAKE_BYTES, TLS_HANDSHAKE_BYTES
 
 CONNECT_TIMEOUT_SECONDS = 20.0
 CONGESTION_CONTROL = b"bbr"
@@ -436,7 +436,9 @@ class TlsNetwork:
         try:
             host, port = parse_address(address)
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                PROCESS_TRAFFIC.add_handshake_bytes(TCP_HANDSHAKE_BYTES)
                 tcp_socket = await connect_socket(host, port)
+                PROCESS_TRAFFIC.add_handshake_bytes(TLS_HANDSHAKE_BYTES)
                 await self._start_tls(context, peer_name, tcp_socket, channel)
         except (OSError, ValueError) as error:
             cause = str(error) or type(error).__name__

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hmac
 from collections import defaultdict
 from collections.abc import Awaitable, Mapping
 
@@ -12,6 +13,7 @@ from stagewise.model.layout import list_smallest_stages
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.eviction_text import format_time
 from stagewise.protocol.records import OPERATOR_CHECK, Evidence, Succession, WorkerIdentity
+from stagewise.protocol.storage import LedgerPosition
 from stagewise.protocol.trusted import Application, LostOwner
 from stagewise.protocol.worker import (
     DUPLICATE_KEY_REASON,
@@ -22,6 +24,8 @@ from stagewise.protocol.worker import (
     Join,
     LedgerReceipt,
     Ready,
+    Reservation,
+    Reserve,
     VerifierAddresses,
     create_join_statement,
     sanitize_label,
@@ -36,7 +40,7 @@ from stagewise.transport.invitation import Ticket, open_ticket
 from stagewise.transport.peers import get_verifier_addresses, select_members
 from stagewise.transport.token_bucket import TokenBucket
 from stagewise.verifier.hosting import HostedStage
-from stagewise.verifier.ticket_expiry import is_ticket_expired
+from stagewise.verifier.ticket_expiry import create_reservation, is_ticket_expired
 
 NONCE_SIZE = 16
 ADMITTED_MAX_FRAME_BYTES = 8192
@@ -168,13 +172,16 @@ class Admissions:
 
         def handle_message(message: Message) -> Message | Awaitable[Message]:
             nonlocal expected
-            is_expected, expected = type(message) is expected, None
+            message_type = Join if isinstance(message, Reserve) else type(message)
+            is_expected, expected = message_type is expected, None
             if is_expected and isinstance(message, Hello):
                 _check_version(message.protocol_version)
                 expected = Join
                 return Challenge(nonce)
             if is_expected and isinstance(message, Join):
                 return join(message)
+            if is_expected and isinstance(message, Reserve):
+                return self._reserve_ticket(message)
             if is_expected and isinstance(message, Ready) and identity is not None:
                 timer.cancel()
                 return self._start_serving(identity, connection, message, settings_hash)
@@ -243,11 +250,31 @@ class Admissions:
                 return None
             if position is not None and not is_receipt_owner(request.receipt, request.public_key):
                 position = None
-            now = self._host.get_unix_time()
-            is_expired = ticket is None or is_ticket_expired(
-                ticket, position, self._mirror.state, now
-            )
+            is_expired = ticket is None or self._is_ticket_expired(ticket, position, request)
             return await self._enrol_worker(ticket, request, is_expired)
+
+    def _is_ticket_expired(
+        self, ticket: Ticket, position: LedgerPosition | None, request: Join
+    ) -> bool:
+        reservation = create_reservation(self._credentials.receipt_key, ticket, request.public_key)
+        is_reserved = hmac.compare_digest(reservation, request.reservation)
+        now = self._host.get_unix_time()
+        return is_ticket_expired(ticket, position, self._mirror.state, now, is_reserved)
+
+    def _reserve_ticket(self, request: Reserve) -> Reservation:
+        """It needs no leader, because `Join` repeats the checks, and also proves the key."""
+        ledger = self._mirror.state
+        if request.public_key in ledger.workers_by_key:
+            return Reservation(b"")
+        ticket = open_ticket(self._credentials.ticket_keys, request.ticket)
+        if (
+            ticket is None
+            or ticket.invitation_id in ledger.used_invitation_ids
+            or is_ticket_expired(ticket, None, ledger, self._host.get_unix_time())
+        ):
+            raise _create_ticket_error(ticket, ledger)
+        key = self._credentials.receipt_key
+        return Reservation(create_reservation(key, ticket, request.public_key))
 
     async def _enrol_worker(
         self, ticket: Ticket | None, request: Join, is_expired: bool
@@ -261,20 +288,7 @@ class Admissions:
             await self._redeem_ticket(ticket, request)
         if (identity := self._mirror.state.workers_by_key.get(request.public_key)) is not None:
             return identity
-        if ticket is None:
-            raise RequestError("invalid_invitation", INVALID_INVITATION_DETAIL)
-        if ticket.invitation_id in self._mirror.state.revoked_invitation_ids:
-            detail = "The operator has revoked this invitation. Ask for a new one."
-            raise RequestError("invalid_invitation", detail)
-        if ticket.invitation_id not in self._mirror.state.used_invitation_ids:
-            expiry = format_time(ticket.expiry_unix_time or 0)
-            detail = f"This invitation expired on {expiry}. Ask the operator for a new one."
-            raise RequestError("invalid_invitation", detail)
-        raise RequestError(
-            "invitation_used",
-            "The invitation was already used with another key. Start the worker "
-            "with its original state directory, or ask for a new invitation.",
-        )
+        raise _create_ticket_error(ticket, self._mirror.state)
 
     async def _redeem_ticket(self, ticket: Ticket, request: Join) -> None:
         """Return once the ledger has the invitation as used by any key, or this key as evicted."""
@@ -385,6 +399,24 @@ async def _enforce_rate_limit(bucket: TokenBucket, unit: str) -> None:
         await asyncio.sleep(REFUSAL_DELAY_SECONDS)
         detail = f"this worker exceeds the limit of {bucket.tokens_per_second:g} {unit} a second"
         raise RequestError("unavailable", detail)
+
+
+def _create_ticket_error(ticket: Ticket | None, ledger: LedgerState) -> RequestError:
+    """Return why `ticket`, which is invalid, revoked, expired or used, enrols no key."""
+    if ticket is None:
+        return RequestError("invalid_invitation", INVALID_INVITATION_DETAIL)
+    if ticket.invitation_id in ledger.revoked_invitation_ids:
+        detail = "The operator has revoked this invitation. Ask for a new one."
+        return RequestError("invalid_invitation", detail)
+    if ticket.invitation_id not in ledger.used_invitation_ids:
+        expiry = format_time(ticket.expiry_unix_time or 0)
+        detail = f"This invitation expired on {expiry}. Ask the operator for a new one."
+        return RequestError("invalid_invitation", detail)
+    return RequestError(
+        "invitation_used",
+        "The invitation was already used with another key. Start the worker "
+        "with its original state directory, or ask for a new invitation.",
+    )
 
 
 def _is_pending(application: Application, ledger: LedgerState) -> bool:

@@ -1,7 +1,10 @@
 """The times of day at which a worker may work."""
 
+import ctypes
 import datetime
 import re
+import sys
+import time
 from dataclasses import dataclass
 
 MINUTES_PER_DAY = 24 * 60
@@ -20,6 +23,17 @@ class WorkingHours:
         delay = min((minute - current) % MINUTES_PER_DAY for minute in self.minutes)
         start = now.replace(second=0, microsecond=0) + datetime.timedelta(minutes=delay)
         return start if delay else None
+
+
+def read_local_time() -> datetime.datetime:
+    """Follow a change of the machine's time zone, which the C library would load only once."""
+    if sys.platform == "win32":
+        fields = (ctypes.c_uint16 * 8)()
+        ctypes.windll.kernel32.GetLocalTime(fields)
+        year, month, _, day, hour, minute, second, _ = fields
+        return datetime.datetime(year, month, day, hour, minute, second)
+    time.tzset()
+    return datetime.datetime.now()
 
 
 def parse_hours(text: str) -> WorkingHours:

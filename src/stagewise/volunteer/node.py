@@ -12,10 +12,12 @@ from stagewise.deployment.nodes.volunteer import (
     read_authority,
     read_known_verifiers,
     read_receipt,
+    read_reservation,
     save_authority,
     save_invitation,
     save_known_verifiers,
     save_receipt,
+    save_reservation,
 )
 from stagewise.protocol.worker import Admission
 from stagewise.transport.identity import WorkerKey
@@ -71,7 +73,10 @@ def select_usable_device(requested_name: str) -> str:
 
 
 async def run_node(options: NodeOptions, progress: WorkerProgress, drain: asyncio.Event) -> None:
-    """The caller holds the lock of the state directory. If `drain` is set, only test the device."""
+    """The caller holds the lock of the state directory.
+
+    If `drain` is set, only test the device, and reserve an unused invitation.
+    """
     import torch
 
     from stagewise.worker.device import create_tested_executor, list_oversized_stages
@@ -104,6 +109,8 @@ async def run_node(options: NodeOptions, progress: WorkerProgress, drain: asynci
             receipt=read_receipt(directory),
             on_receipt=functools.partial(save_receipt, directory),
             on_verifiers=functools.partial(save_known_verifiers, directory, invitation.run_id),
+            reservation=read_reservation(directory, invitation),
+            on_reservation=functools.partial(save_reservation, directory, invitation),
             list_oversized_stages=functools.partial(list_oversized_stages, device_name=device_name),
         )
     )

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from stagewise.volunteer.data_usage import DataUsage, compute_next_month
 from stagewise.volunteer.gpu_usage import GpuMonitor
-from stagewise.volunteer.hours import WorkingHours
+from stagewise.volunteer.hours import WorkingHours, read_local_time
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.status import WorkerProgress
 
@@ -19,7 +19,8 @@ GPU_SAMPLE_SECONDS = 1.0
 SAVE_INTERVAL_SECONDS = 5.0
 DRAIN_CAP_FRACTION, ABORT_CAP_FRACTION = 0.97, 0.99
 """Of the monthly cap. A drain transfers more bytes, and the count lags behind the sockets."""
-MEMORY_RETRY_DELAY = datetime.timedelta(minutes=5)
+MEMORY_RETRY_SECONDS = 300.0
+RESERVATION_RETRY_SECONDS = 300.0
 
 RunNode = Callable[[WorkerProgress, asyncio.Event], Coroutine[Any, Any, None]]
 
@@ -45,7 +46,7 @@ class Supervisor:
         run_node: RunNode,
         limits: Limits,
         usage: DataUsage,
-        get_local_time: Callable[[], datetime.datetime] = datetime.datetime.now,
+        get_local_time: Callable[[], datetime.datetime] = read_local_time,
     ) -> None:
         self.progress, self.limits, self.stop = WorkerProgress(), limits, asyncio.Event()
         self.pause: Pause | None = None
@@ -53,7 +54,8 @@ class Supervisor:
         self._run_node, self._usage, self._get_local_time = run_node, usage, get_local_time
         self._counted_bytes = 0
         self._is_gpu_contended = False
-        self._memory_retry_time = datetime.datetime.min
+        self._memory_retry_time = self._reservation_retry_time = -math.inf
+        """Both are in the event loop's time, which no time zone affects."""
 
     def get_used_bytes(self) -> int:
         return self._usage.get_used_bytes(self._get_local_time())
@@ -63,19 +65,29 @@ class Supervisor:
         self._usage.save_counts()
 
     async def run(self) -> None:
-        """The node also starts once during a pause, so that a wrong device is reported at once."""
+        """The node also starts during a pause, to test the device and reserve the invitation."""
         tasks = [asyncio.create_task(item) for item in (self._save_regularly(), self._sample_gpu())]
         try:
             await self._run_until_paused()
             while not self.stop.is_set():
                 await asyncio.sleep(CHECK_INTERVAL_SECONDS)
                 self.pause = self._find_pause()
-                if self.pause is None and not self.stop.is_set():
+                if (self.pause is None or self._is_reservation_due()) and not self.stop.is_set():
                     await self._run_until_paused()
         finally:
             for task in tasks:
                 task.cancel()
             self.save_usage()
+
+    def _is_reservation_due(self) -> bool:
+        return (
+            self.progress.reservation_error is not None
+            and asyncio.get_running_loop().time() >= self._reservation_retry_time
+            and not self._is_near_cap()
+        )
+
+    def _is_near_cap(self) -> bool:
+        return self.get_used_bytes() >= DRAIN_CAP_FRACTION * self.limits.monthly_bytes
 
     async def _run_until_paused(self) -> None:
         drain = asyncio.Event()
@@ -92,7 +104,8 @@ class Supervisor:
             await asyncio.wait([node], timeout=CHECK_INTERVAL_SECONDS)
             self._count_traffic()
         self.is_node_running, self.progress.verifier = False, None
-        self.progress.download_total_bytes = 0
+        self.progress.download_total_bytes, end_time = 0, asyncio.get_running_loop().time()
+        self._reservation_retry_time = end_time + RESERVATION_RETRY_SECONDS
         try:
             with contextlib.suppress(asyncio.CancelledError):
                 node.result()
@@ -100,7 +113,7 @@ class Supervisor:
             # The stage has fitted before, so another program has taken the memory.
             if not (error.is_memory_shortage and self.progress.task_count):
                 raise
-            self._memory_retry_time = self._get_local_time() + MEMORY_RETRY_DELAY
+            self._memory_retry_time = end_time + MEMORY_RETRY_SECONDS
 
     def _count_traffic(self) -> None:
         added_bytes = self.progress.transferred_bytes - self._counted_bytes
@@ -109,7 +122,7 @@ class Supervisor:
 
     def _find_pause(self) -> Pause | None:
         now, hours = self._get_local_time(), self.limits.hours
-        if self.get_used_bytes() >= DRAIN_CAP_FRACTION * self.limits.monthly_bytes:
+        if self._is_near_cap():
             next_month = compute_next_month(now)
             start_time = hours.find_next_start(next_month) if hours else None
             return Pause("the data cap of --monthly-gb is reached", start_time or next_month)
@@ -117,8 +130,9 @@ class Supervisor:
             return Pause("outside --hours", start_time)
         if self._is_gpu_contended:
             return Pause("another program uses the GPU", None)
-        if now < self._memory_retry_time:
-            return Pause("other programs leave too little memory", self._memory_retry_time)
+        if (seconds := self._memory_retry_time - asyncio.get_running_loop().time()) > 0:
+            end_time = now + datetime.timedelta(seconds=seconds)
+            return Pause("other programs leave too little memory", end_time)
         return None
 
     async def _save_regularly(self) -> None:

@@ -119,7 +119,7 @@ def create_spare_memory_meter(executor: StageExecutor) -> Callable[[], int]:
         return lambda: spare_bytes
 
     def measure_spare_bytes() -> int:
-        usable_bytes = measure_usable_memory(RESERVED_MEMORY_FRACTION)
+        usable_bytes = _exclude_program(measure_usable_memory(RESERVED_MEMORY_FRACTION))
         if device.type == "mps":
             limit = torch.mps.recommended_max_memory()
             usable_bytes = min(usable_bytes + measure_unified_bytes(device), limit)
@@ -148,6 +148,11 @@ def _measure_program_bytes() -> int:
     return measure_machine_memory()[0]
 
 
+def _exclude_program(usable_bytes: int) -> int:
+    """Return the system memory to compare with `estimate_host_bytes`, which omits the program."""
+    return max(0, usable_bytes - _measure_program_bytes())
+
+
 def _describe_smaller_stage(layout: StageLayout) -> str:
     """The run does not move a worker whose invitation names a stage."""
     layouts = [create_layout(layout.model, index) for index in range(layout.model.stage_count)]
@@ -165,8 +170,7 @@ def find_memory_shortage(layout: StageLayout, device: torch.device) -> str | Non
     if device.type in ("cuda", "mps"):
         checks.append((f"on {device}", estimate_device_bytes(layout), _measure_free_bytes(device)))
     host_bytes = estimate_host_bytes(layout, has_device_memory=device.type == "cuda")
-    free_bytes = max(0, measure_usable_memory() - _measure_program_bytes())
-    checks.append(("of system memory", host_bytes, free_bytes))
+    checks.append(("of system memory", host_bytes, _exclude_program(measure_usable_memory())))
     for location, required, available in checks:
         if required > available:
             return (

@@ -52,7 +52,7 @@ from stagewise.protocol.worker import (
 from stagewise.worker.attempt import WorkerAttempt
 from stagewise.worker.costs import SELF_TEST_PASS_COUNT, PassCounter
 from stagewise.worker.errors import DeviceFaultError
-from stagewise.worker.health import DeviceHealth
+from stagewise.worker.health import DeviceHealth, is_out_of_memory
 from stagewise.worker.memory import count_min_device_sums, count_offloaded_sums
 from stagewise.worker.partial_sums import evict_sum
 from stagewise.worker.repetition import MAX_BATCH_TOKEN_COUNT, Repetition
@@ -139,6 +139,10 @@ class Engine:
     def depth(self) -> int:
         return max(1, len(self._attempts))
 
+    @property
+    def has_unfinished_share(self) -> bool:
+        return not all(attempt.has_upload for attempt in self._attempts.values())
+
     def declare_weights(self) -> Ready:
         declared = self._replicas.declare_replicas(self.max_share_size)
         return replace(
@@ -163,7 +167,7 @@ class Engine:
             set_current_device(self._executor.device)
             replies = self._dispatch_batch(batch)
         except Exception as error:
-            if isinstance(error, DeviceFaultError):
+            if isinstance(error, DeviceFaultError) or is_out_of_memory(error):
                 self._replicas.discard_prepared_weights()
             share_size = max((item.share_size for item in self._attempts.values()), default=0)
             self._health.record_error(request, error, share_size)

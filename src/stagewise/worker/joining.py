@@ -15,6 +15,8 @@ from stagewise.protocol.worker import (
     Challenge,
     Hello,
     Join,
+    Reservation,
+    Reserve,
     create_join_statement,
 )
 from stagewise.transport.connection import Connection
@@ -34,6 +36,7 @@ PERMANENT_REFUSALS = {
 MIN_RETRY_SECONDS = 0.1
 MIN_JOIN_TIMEOUT_SECONDS = 1.5
 MAX_JOIN_TIMEOUT_SECONDS = 30.0
+RESERVATION_TIMEOUT_SECONDS = 10.0
 JOIN_TIMEOUT_RATIO = 3
 """Relative to the last handshake, which is three of a join's four round trips."""
 
@@ -67,6 +70,8 @@ class Joiner:
         self.oversized_stages: tuple[int, ...] = ()
         self.receipt = b""
         """The content of the latest `LedgerReceipt`."""
+        self.reservation = b""
+        """The content of the invitation's `Reservation`."""
         self.on_receipt: Callable[[bytes], None] | None = None
         self.on_verifiers: Callable[[dict[str, str]], None] | None = None
 
@@ -119,6 +124,32 @@ class Joiner:
             verifier = self._draw_verifier(excluded=verifier)
             await asyncio.sleep(retry_time - loop.time())
             delay_seconds = min(1.5 * delay_seconds, MAX_OWNER_WAIT_SECONDS)
+
+    async def reserve_invitation(self) -> None:
+        """Ask each verifier once. Set `reservation` or `last_error`, or raise `WorkerError`."""
+        names = self._addresses.list_names()
+        requests = [asyncio.create_task(self._request_reservation(name)) for name in names]
+        try:
+            for request in asyncio.as_completed(requests, timeout=RESERVATION_TIMEOUT_SECONDS):
+                try:
+                    self.reservation, self.last_error = await request, None
+                    return
+                except (TimeoutError, ConnectionError, RequestError) as error:
+                    if isinstance(error, RequestError) and error.code in PERMANENT_REFUSALS:
+                        raise PERMANENT_REFUSALS[error.code](error.detail) from error
+                    self.last_error = str(error) or "no verifier answered"
+        finally:
+            for task in requests:
+                task.cancel()
+            await asyncio.gather(*requests, return_exceptions=True)
+
+    async def _request_reservation(self, verifier: str) -> bytes:
+        connection, _ = await self._dial_verifier(verifier)
+        try:
+            request = Reserve(self._key.public_key, self._ticket)
+            return (await connection.call(request, Reservation)).content
+        finally:
+            connection.close("the reservation ended")
 
     async def find_owner(self, silent_owner: str) -> str | None:
         """Ask one other verifier for the stage's owner. Return it if its name or address is new."""
@@ -207,6 +238,7 @@ class Joiner:
                 self._is_enrolled,
                 receipt=self.receipt,
                 oversized_stages=self.oversized_stages,
+                reservation=self.reservation,
             )
             admission = await connection.call(request, Admission)
             if admission.eviction is not None:

@@ -44,20 +44,28 @@ async def run_worker(
     receipt: bytes = b"",
     on_receipt: Callable[[bytes], None] | None = None,
     on_verifiers: Callable[[dict[str, str]], None] | None = None,
+    reservation: bytes = b"",
+    on_reservation: Callable[[bytes], None] | None = None,
     engine_class: type[Engine] = Engine,
     list_oversized_stages: Callable[[ModelConfig], tuple[int, ...]] | None = None,
 ) -> None:
     """Work until `drain` is set and the current attempt ends. `download_rate` is in bytes/s.
 
     `compute_rate` emulates a device of that many FLOP/s.
-    `known_verifiers` and `receipt` are the last arguments of `on_verifiers` and `on_receipt` in an
-    earlier process.
+    `known_verifiers`, `receipt` and `reservation` are the last arguments of their callbacks in an
+    earlier process. If `drain` is already set, a new worker only reserves its invitation.
     Raises `EvictedError` after an eviction, and `WorkerError` on another permanent refusal.
     """
     progress = progress or WorkerProgress()
     drain = drain or asyncio.Event()
     joiner = Joiner(host, invitation, key, name, download_rate, known_verifiers or {})
     joiner.receipt, joiner.on_receipt, joiner.on_verifiers = receipt, on_receipt, on_verifiers
+    joiner.reservation, progress.reservation_error = reservation, None
+    if drain.is_set() and not (known_verifiers or reservation):
+        await joiner.reserve_invitation()
+        progress.reservation_error = joiner.last_error
+        if joiner.reservation and on_reservation is not None:
+            on_reservation(joiner.reservation)
     engine: Engine | None = None
     engine_settings: tuple[str, int, str, str] | None = None
     measured_model: ModelConfig | None = None

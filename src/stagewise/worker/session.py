@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.worker import (
     DUPLICATE_KEY_REASON,
+    FINISHED_ACTIVITY,
     LedgerReceipt,
     Progress,
     ShareLimit,
@@ -126,6 +127,8 @@ class Session:
             self._progress.accepted_count = message.accepted_count
             self._progress.audited_count = message.audited_count
             self._progress.backoff_attempt_count = message.backoff_attempt_count
+            if message.has_leader:
+                self._progress.is_run_finished = message.activity == FINISHED_ACTIVITY
             self._watchdog.record_progress(message.has_leader)
             return None
         if isinstance(message, LedgerReceipt):
@@ -150,6 +153,7 @@ class Session:
             if not self._queue:
                 self._has_requests.clear()
                 self._watchdog.idle_start_time = asyncio.get_running_loop().time()
+                self._watchdog.has_unfinished_share = self._engine.has_unfinished_share
                 await self._has_requests.wait()
                 self._watchdog.idle_start_time = math.inf
                 self._device_free_time = asyncio.get_running_loop().time()

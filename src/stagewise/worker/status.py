@@ -19,6 +19,10 @@ class WorkerProgress:
     task_count: int = 0
     """Increases whenever this process finishes a task."""
     backoff_attempt_count: int = 0
+    is_run_finished: bool = False
+    """As the last verifier with a leader reported. The run's nodes may have stopped since."""
+    reservation_error: str | None = None
+    """Why a new worker that started in a pause has not reserved its invitation."""
     downloaded_bytes: int = 0
     download_total_bytes: int = 0
     transferred_bytes: int = 0

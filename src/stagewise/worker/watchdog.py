@@ -23,7 +23,7 @@ SILENCE_CHECK_SECONDS = 0.5
 # In `Progress` messages without a leader: when to look for a new owner, and the wait to look again.
 MAX_LEADERLESS_COUNT = 2
 LEADERLESS_BACKOFF_COUNT = 4
-# A draining worker leaves after this long without a request: its attempts may never end.
+# After its last upload, a draining worker waits this long for an audit: the attempt may never end.
 MAX_DRAIN_IDLE_SECONDS = 30.0
 
 
@@ -34,6 +34,8 @@ class Watchdog:
         self, connection: Connection, progress: WorkerProgress, is_accepted: asyncio.Event
     ) -> None:
         self.idle_start_time = math.inf
+        self.has_unfinished_share = True
+        """As of `idle_start_time`."""
         self.has_joined_again = False
         self._connection, self._progress, self._is_accepted = connection, progress, is_accepted
         self._leaderless_count = 0
@@ -88,7 +90,8 @@ class Watchdog:
                 connection.notify(Drain())
             is_leaderless = self._leaderless_count >= MAX_LEADERLESS_COUNT
             idle_seconds = asyncio.get_running_loop().time() - self.idle_start_time
-            if is_draining and idle_seconds > (0 if is_leaderless else MAX_DRAIN_IDLE_SECONDS):
+            max_idle_seconds = math.inf if self.has_unfinished_share else MAX_DRAIN_IDLE_SECONDS
+            if is_draining and idle_seconds > (0 if is_leaderless else max_idle_seconds):
                 return None
             if is_leaderless:
                 # A verifier that is cut off, or has a full disk, never learns of its replacement.

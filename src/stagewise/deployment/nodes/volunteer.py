@@ -28,6 +28,8 @@ KEY_FILE_NAME = "worker.key"
 VERIFIERS_FILE_NAME = "verifiers.json"
 AUTHORITY_FILE_NAME = "authority.json"
 RECEIPT_FILE_NAME = "receipt"
+RESERVATION_FILE_NAME = "reservation.json"
+REFUSAL_FILE_NAME = "refused"
 INVITATION_FILE_NAME = "invitation"
 LOCK_FILE_NAME = "lock"
 
@@ -43,6 +45,12 @@ class _KnownVerifiers(msgspec.Struct, frozen=True):
 class _KnownAuthority(msgspec.Struct, frozen=True):
     invitation_certificate: bytes
     certificate: bytes
+    format_version: Literal[1] = 1
+
+
+class _SavedReservation(msgspec.Struct, frozen=True):
+    ticket_hash: str
+    content: bytes
     format_version: Literal[1] = 1
 
 
@@ -63,7 +71,7 @@ def read_invitation(argument: str) -> Invitation:
 
 def get_default_state_directory(base_directory: Path, invitation: Invitation) -> Path:
     """Each invitation has its own directory, so one machine can run a worker for each GPU."""
-    return base_directory / invitation.run_id / hashlib.sha256(invitation.ticket).hexdigest()[:12]
+    return base_directory / invitation.run_id / _hash_ticket(invitation)
 
 
 def save_invitation(state_directory: Path, invitation: Invitation) -> None:
@@ -73,6 +81,7 @@ def save_invitation(state_directory: Path, invitation: Invitation) -> None:
         if not path.exists() or path.read_bytes() != content:
             write_private_file(path, content)
         path.touch()
+        (state_directory / REFUSAL_FILE_NAME).unlink(missing_ok=True)
     except OSError as error:
         logger.warning("Cannot save the invitation: %s", error)
 
@@ -83,12 +92,22 @@ def discard_unused_invitation(state_directory: Path) -> None:
         (state_directory / INVITATION_FILE_NAME).unlink(missing_ok=True)
 
 
+def record_refusal(state_directory: Path) -> None:
+    """Rank the directory last in `find_last_state_directory`, until its next admission."""
+    with contextlib.suppress(OSError):
+        (state_directory / REFUSAL_FILE_NAME).touch()
+
+
 def find_last_state_directory(base_directory: Path) -> Path | None:
-    """Return the latest one of the latest run that has an invitation and no running worker."""
+    """Return the latest one of the latest run that has an invitation and no running worker.
+
+    One whose key the run has evicted or refused is returned only if there is no other.
+    """
     paths = sorted(base_directory.glob(f"*/*/{INVITATION_FILE_NAME}"), key=os.path.getmtime)
-    for path in reversed(paths):
+    paths.reverse()
+    for path in sorted(paths, key=lambda item: item.with_name(REFUSAL_FILE_NAME).exists()):
         lock = filelock.FileLock(path.with_name(LOCK_FILE_NAME), blocking=False)
-        if path.parents[1] == paths[-1].parents[1]:
+        if path.parents[1] == paths[0].parents[1]:
             with contextlib.suppress(filelock.Timeout), lock:
                 return path.parent
     return None
@@ -149,6 +168,25 @@ def save_receipt(state_directory: Path, receipt: bytes) -> None:
             file.write(receipt.hex().ljust(2 * MAX_RECEIPT_BYTES))
 
 
+def read_reservation(state_directory: Path, invitation: Invitation) -> bytes:
+    """Return the content of the `Reservation` of `invitation`, if the worker has one."""
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        content = (state_directory / RESERVATION_FILE_NAME).read_bytes()
+        saved = msgspec.json.decode(content, type=_SavedReservation)
+        if saved.ticket_hash == _hash_ticket(invitation):
+            return saved.content
+    return b""
+
+
+def save_reservation(state_directory: Path, invitation: Invitation, content: bytes) -> None:
+    saved = _SavedReservation(_hash_ticket(invitation), content)
+    write_json(state_directory / RESERVATION_FILE_NAME, saved)
+
+
+def _hash_ticket(invitation: Invitation) -> str:
+    return hashlib.sha256(invitation.ticket).hexdigest()[:12]
+
+
 @contextlib.contextmanager
 def open_identity(state_directory: Path) -> Iterator[WorkerKey]:
     """Lock the directory and yield its key. A new key is durable before it is first used."""
@@ -157,8 +195,9 @@ def open_identity(state_directory: Path) -> Iterator[WorkerKey]:
     try:
         with filelock.FileLock(state_directory / LOCK_FILE_NAME, blocking=False):
             if not key_file.exists():
-                # The file tells the verifiers that they have enrolled the key.
-                (state_directory / VERIFIERS_FILE_NAME).unlink(missing_ok=True)
+                # The files tell the verifiers that they have enrolled the key, or have seen it.
+                for name in (VERIFIERS_FILE_NAME, RESERVATION_FILE_NAME):
+                    (state_directory / name).unlink(missing_ok=True)
                 WorkerKey.generate().save(key_file)
             yield WorkerKey.load(key_file)
     except filelock.Timeout:

@@ -1,4 +1,4 @@
-"""Open bugs of the traffic count, on real TLS connections."""
+"""What counts toward a volunteer's data cap."""
 
 import contextlib
 
@@ -9,7 +9,6 @@ from stagewise.transport.traffic import PROCESS_TRAFFIC
 from tests.transport.test_tls import OTHER_RUN, EchoServer
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only decrypted bytes are counted")
 def test_failed_handshake_counts_toward_the_data_cap():
     async def dial_other_run():
         server = EchoServer(uses_threads=False)
