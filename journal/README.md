@@ -481,6 +481,7 @@ Up to release 0.5.0:
 - [Who decides that a ledger record is confirmed](ledger-replication.md)
 - [A failed link excluded the only holder of a stage](link-exclusion-removed-the-only-holder.md)
 - [The memory checks counted departed volunteers, and ignored shared machines](memory-checks-counted-wrongly.md)
+- [A pause made a large verifier retain old replicas](pause-retained-old-replicas.md)
 - [An owner with an outdated ledger made its backup download garbage](outdated-owner-copied-garbage.md)
 - [A link that dropped only large packets caused no failover](probes-missed-dropped-large-packets.md)
 - [A refusal omitted that a verifier may have been replaced](refusal-omitted-a-replaced-verifier.md)
@@ -676,6 +677,8 @@ Up to release 0.5.0:
 - [A changed `--name` was ignored](changed-worker-name.md)
 - [A worker's memory, without a choice of stage](guests.md)
 - [A returning worker waited at a verifier with a broken disk](join-waited-at-a-broken-verifier.md)
+- [An invitation expired while its worker waited for its hours](invitation-expired-outside-the-hours.md)
+- [Small faults of the volunteers' client](small-faults-of-the-volunteers-client.md)
 - [A worker on its owner's terms](volunteer-limits.md)
 
 Up to release 0.5.0:

@@ -13,6 +13,6 @@ The same tester showed that a state directory from another run did not enrol dur
 | Mark an enrolment as paused, and omit it from the first members | Changes the protocol and the ledger, and shrinks the honest share of the first members. Not plainly safe. |
 | **Undo the enrolment during a pause** | Chosen. An expired invitation costs one volunteer a new one, and a stall costs everybody. |
 
-**Still open.** The invitation of a worker that first starts outside its hours can expire unused.
+A [reservation](invitation-expired-outside-the-hours.md) later kept the invitation valid without an enrolment.
 
-**Tests.** `outside_the_hours_adds_no_member` in `tests/volunteer/test_first_start.py`. `outside_the_hours_contacts_the_run` is expected to fail again.
+**Tests.** `outside_the_hours_adds_no_member` in `tests/volunteer/test_first_start.py`.
