@@ -424,7 +424,7 @@ Up to release 0.5.0:
 ## Ledger, storage and failover
 
 - [`chown -R` detached a local run from etcd](change-of-owner-detached-etcd.md)
-- [A command reported an unconfirmed entry that a later command omitted (partly open)](command-reports-an-unconfirmed-entry.md)
+- [A command reported an unconfirmed entry that a later command omitted](command-reports-an-unconfirmed-entry.md)
 - [Direct I/O went through Python's unaligned buffer](direct-io-used-an-unaligned-buffer.md)
 - [A mirror acknowledged an entry whose sync had failed](failed-sync-was-acknowledged.md)
 - [A removal counted copies that had been deleted](removal-counted-deleted-copies.md)
@@ -514,6 +514,7 @@ Up to release 0.5.0:
 - [A copy in the operator's directory conflicted with the restored run](copied-ledger-outlived-a-restore.md)
 - [After a restore, an evicted newcomer's invitation looked unused](evicted-newcomer-looked-uninvited.md)
 - [A revocation after one restore evicted honest workers in the next](later-revocation-evicted-a-restored-worker.md)
+- [A worker whose enrolment a restore had discarded was refused as expired](lost-enrolment-expired-after-a-second-operation.md)
 - [A next phase lacked the bans that the restore of an ended run had missed](next-phase-lacked-the-bans-of-a-restored-run.md)
 - [After a restore, any key could use an expired invitation with a copied receipt](receipt-extended-any-keys-invitation.md)
 - [A restore ignored the next phase that the operator had named](restore-ignored-a-named-phase.md)

@@ -51,7 +51,17 @@ It now completes the directory, and sets aside ledgers that no epoch has followe
   Of a later one, only the evicted worker knows. The run therefore starts paused, and
   `test_eviction_without_a_surviving_record_outlives_a_restore` is expected to fail.
   No `restore` can pass it: its inputs are the same, bit for bit, as in a run that lost its disks just before the eviction, where that worker must stay.
-  A fix needs a further copy of each eviction before it takes effect. etcd is one. Honest workers could be another, in their receipts, but the restored run would then wait for enough of them to return. That is untried.
+  A fix needs a further copy of each eviction before it takes effect. etcd is one. Honest workers could be another, in their receipts, as below.
 - **The files of a step that was pinned and reached after the backup.** The pin applies to the step when it is trained again, if a later ledger or backup survives.
 - **Trust,** on purpose. No source shows that it has every withdrawal, and a trusted worker can commit forgeries.
 - **The use of an invitation after the backup,** on purpose. Its worker needs it to enrol again.
+
+### Bans in the workers' receipts
+
+This was designed, and not built. No wait is needed: while at most a third of a stage is hostile, each step needs an honest worker, and a verifier can admit that one only once the ledger has the bans of its receipt.
+
+- A ban must name an invitation, of 12 bytes, because the backup may lack the worker. A receipt has at most 160 bytes, and is overwritten each second without a sync, so it must fit one sector.
+  Even in binary, that leaves room for about 29 bans. A run of 480 workers with a hostile tenth evicts 48, and one `revoke` can have 10,000 IDs. Attackers could push a ban out with further evictions.
+- All bans therefore need a second, synced file on each worker, a message that fills it, and an upload in parts, because a worker's frames are limited to 8 KiB.
+- The tag needs a key that outlasts a rotation. Otherwise a rotation after the loss of the machines would discard the bans. With such a key, a stolen bundle could evict any worker after any later restore.
+- An eviction in the last second before the loss, or while no honest worker is connected, still has no copy. The test is of that kind, so it would still fail.

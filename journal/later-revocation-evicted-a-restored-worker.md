@@ -12,3 +12,5 @@ Files of earlier releases name no history, and apply as before.
 **Cost.** A revocation that was meant as a ban is omitted too, so [the commands name its worker](restore-silently-omitted-a-revocation.md).
 
 **Test.** `evicts_no_worker_of_a_newer_backup` in `tests/deployment/test_backup_sources.py`.
+
+A revocation that a restore has carried over takes the later history's ID. A check on ledger states showed that a further restore does not lose it: it becomes a conflict, for which `resume` stops.

@@ -14,9 +14,7 @@ A verifier refuses an unknown key that claims an enrolment, so that workers do n
 
 The inheritance already has the time of the last restore, for the trust of invitations. `may_lack_enrolments` uses it, so no format changes, and phases that release 0.6.0 created are repaired too.
 
-## What remains
-
-In the restored run, that worker's receipt also excuses an invitation that has expired since the backup. The next phase has another receipt key, so there the volunteer is told to ask for a new invitation.
+Its [expired invitation](lost-enrolment-expired-after-a-second-operation.md) was fixed later.
 
 ## Tests
 

@@ -23,3 +23,6 @@ Each command that sees a restored history now writes its position to the verifie
 and no ledger or backup of that history. The test has a case without the operator's directory.
 
 Ranking an unused restore above any receipt that arrives was rejected: the disks of an abandoned restore would then silently replace the history that followed it.
+
+`resume` could settle the order, if `my-run` has seen a higher history than the unused restore that it resumes. That was considered, and not built.
+The same command on the returned disks of an abandoned restore would outrank the history that followed, and `resume` is what an operator runs on a paused run. It would turn a stall that a second restore repairs into lost steps.

@@ -89,7 +89,6 @@ From reading the code, unless a run is named.
 - Spare embedding rows are not reset for new tokens if another tool wrote the token files.
 - With `click` 8.1.0, an invalid `--hours` is refused without its cause.
 - In a stage of 4, after a withheld upload, a worker with 8 kbit/s got the repetition although two fast peers were live: 20 s against 3 s. One seed, with a draw that prefers the slowest auditor.
-- A revocation that a restore has carried over takes the later history's ID, so a further restore may omit it.
 
 ## After the work on speed
 

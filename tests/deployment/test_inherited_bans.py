@@ -7,15 +7,19 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.deployment.phases.derivation import Derivation
-from stagewise.deployment.phases.predecessor import read_predecessor, store_predecessor
+from stagewise.deployment.phases.predecessor import (
+    read_inheritance,
+    read_predecessor,
+    store_predecessor,
+)
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.inheritance import decode_inheritance
 from stagewise.storage.files import read_state
 from tests.cluster import invoke_command
-from tests.deployment.machines import Machines
+from tests.deployment.machines import Machines, reserve_addresses
 from tests.deployment.test_carried_facts import restore_bundle
-from tests.deployment.test_restored_history import start_worker
+from tests.deployment.test_restored_history import restore_deployment, start_worker
 from tests.deployment.test_successor_sources import read_run_id
 
 
@@ -117,3 +121,21 @@ def test_next_phase_has_the_nodes_of_its_workers_and_no_staged_files(machines, t
     expected = RunDirectory(machines.operator).read_config().cluster
     assert RunDirectory(third).read_config().cluster == expected
     assert not staged.parent.exists()
+
+
+def test_running_predecessor_shows_that_another_operator_has_replaced_a_phase(machines, tmp_path):
+    def replace_phase(source, abandoned, name, *options):
+        options = "--keep-workers", "--abandon-phase", read_run_id(abandoned), *options
+        invoke_command("init", tmp_path / name, "--from-run", source, *options)
+        return tmp_path / name
+
+    reset_directory(machines.operator)
+    restore_deployment(machines, machines.root / "early/backup")
+    machines.wait_for_status(lambda status: status["is_current"] and status["leader_unix_time"])
+    option = f"--verifier={reserve_addresses([], 1, machines)[0]}"
+    moved = replace_phase(machines.operator, machines.root / "second", "moved", option)
+    assert read_inheritance(RunDirectory(moved))
+    other_operator = shutil.copytree(machines.operator, tmp_path / "other")
+    (other_operator / "successor.json").unlink()  # Its path is on the first operator's machine.
+    replace_phase(other_operator, moved, "replacement")
+    assert "was abandoned" in invoke_command("start", moved, expected_status=1)

@@ -4,12 +4,16 @@ import asyncio
 import dataclasses
 import itertools
 import json
-from contextlib import closing
+import shutil
+import signal
+from contextlib import closing, suppress
 
 import pytest
+from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
-from stagewise.deployment.control import NoLeaderError, call_leader
+from stagewise.deployment.control import NoLeaderError, call_leader, request_leader_state
+from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import LedgerView, read_current_state
 from stagewise.deployment.ledger.reported_position import read_reported_position
 from stagewise.deployment.run_directory import RunDirectory
@@ -111,13 +115,24 @@ def test_reported_entry_is_not_omitted_after_one_machine_returns_with_old_disks(
                     assert read_certain_length(cluster, [coordinator, *reachable]) in (5, None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no log records what a command read")
-def test_entry_that_a_silent_leader_still_awaits_is_not_reported_and_then_omitted():
-    cluster, names = create_cluster("ab"), ["verifier-0", "verifier-1"]
+@pytest.mark.parametrize("hosts", ["a", *LAYOUTS])
+def test_entry_that_a_silent_leader_still_awaits_is_not_reported_and_then_omitted(hosts):
+    """The leader keeps its lease for as long as the mirrors that have not lapsed are a quorum."""
+    quorum = Quorum(cluster := create_cluster(hosts))
     leader = CoordinatorStatus(NodeLocation(()), True, True, (), 1, 1, 4, "")
-    first_length = read_certain_length(cluster, create_mirror_copies(names, names))
-    second_length = read_certain_length(cluster, create_mirror_copies(names, names), leader)
-    assert None in (first_length, second_length) or second_length >= first_length
+    for count in range(len(quorum.names) + 1):
+        for lapsed_names in itertools.combinations(quorum.names, count):
+            lacks_lease = not quorum.can_confirm(set(quorum.names).difference(lapsed_names))
+            copies = [
+                dataclasses.replace(copy, may_give_lease=copy.name not in lapsed_names)
+                for copy in create_mirror_copies(quorum.names, quorum.names)
+            ]
+            if read_certain_length(cluster, copies) == 5:
+                copies = create_mirror_copies(quorum.names, quorum.names)
+                status = replace(leader, lacks_lease=lacks_lease)
+                assert read_certain_length(cluster, copies, status) == 5
+            else:
+                assert count < len(quorum.names)
 
 
 def test_leader_of_a_later_epoch_is_no_evidence_for_the_entry():
@@ -188,3 +203,30 @@ def test_record_on_a_bare_quorum_is_not_reported_without_its_leader(tmp_path, et
         machines.start_nodes("coordinator-0")
         machines.wait_for_status(lambda status: status["is_current"] and status["leader_unix_time"])
         invoke_command("invitations", machines.operator)
+
+
+def test_reported_record_outlasts_the_pause_of_its_leader(tmp_path, etcd_cluster):  # noqa: F811
+    setting = f"cluster.etcd_endpoints={json.dumps(etcd_cluster.endpoints[:1])}"
+    with Machines(tmp_path, 2, setting) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"] and status["stages"][0]["owner"])
+        wait_until(lambda: any(request_leader_state(RunDirectory(machines.operator)).stages))
+        first = RunDirectory(shutil.copytree(machines.operator, tmp_path / "copy"))
+        machines.callback(etcd_cluster.start)
+        etcd_cluster.kill_member(0)
+        with pytest.raises(NoLeaderError, match="may still take effect"):
+            call_leader(first, SetPaused(True), Done, timeout_seconds=2)
+        directories = [tmp_path / name / "nodes" / name for name in ("verifier-0", "verifier-1")]
+        wait_until(lambda: all(map(has_unconfirmed_entry, directories)))
+        machines.processes["coordinator-0"].send_signal(signal.SIGSTOP)
+        assert read_current_state(first).is_paused
+
+        machines.processes["coordinator-0"].send_signal(signal.SIGCONT)
+        status = machines.wait_for_status(lambda status: status["leader_unix_time"])
+        assert not status["is_current"]
+        with suppress(DeploymentError):
+            assert read_current_state(RunDirectory(machines.operator)).is_paused
+        etcd_cluster.start()
+        machines.wait_for_status(
+            lambda status: status["is_current"] and status["state"] == "paused"
+        )

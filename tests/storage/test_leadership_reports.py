@@ -3,6 +3,7 @@
 import asyncio
 
 from stagewise.protocol.records import Epoch, Pause
+from stagewise.protocol.storage import GetCoordinatorStatus
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import encode_checked
 from tests.storage.records import GENESIS, encode_records
@@ -67,3 +68,20 @@ async def test_leader_names_a_standby_whose_disk_hangs():
     cluster.logs["coordinator-1"].append = lambda *_: asyncio.Event().wait()
     leader = cluster.nodes["coordinator-0"]
     await cluster.wait_until(lambda: "coordinator-1 cannot take" in str(leader.list_conflicts()))
+
+
+@use_virtual_time
+async def test_lease_that_expires_during_an_append_returns_only_with_its_confirmation():
+    cluster = await start_cluster(2, has_etcd=True)
+    leader, etcd_link = cluster.nodes["coordinator-0"], ("coordinator-0", "etcd")
+    cluster.cut_links = {etcd_link}
+    await asyncio.sleep(10)
+    assert leader.has_lease() and leader.list_pending_records()
+    cluster.isolate_node("coordinator-0")
+    await cluster.wait_until(lambda: not cluster.nodes["verifier-0"].has_live_leader)
+    cluster.cut_links = {etcd_link}
+    await asyncio.sleep(10)
+    assert cluster.nodes["verifier-0"].has_live_leader
+    assert (await leader.handle_request(GetCoordinatorStatus())).lacks_lease
+    cluster.cut_links = set()
+    await cluster.wait_until(leader.has_lease)

@@ -96,6 +96,8 @@ class CoordinatorStatus(Message, frozen=True):
     coordinator_hosts: tuple[str, ...] = ()
     """As in its run file."""
     disk_error: str | None = None
+    lacks_lease: bool = False
+    """If set, a command may have reported the entry after `confirmed_length`."""
 
 
 class AppendEntries(Message, frozen=True):

@@ -147,7 +147,8 @@ class Ledger:
             delay = self._log.describe_delay(
                 HUNG_DISK_FACTOR * self._config.cluster.failover_seconds
             )
-            return replace(self._witnesses.get_status(), disk_error=delay)
+            status = self._witnesses.get_status()
+            return replace(status, disk_error=delay, lacks_lease=not self.has_lease())
         if isinstance(message, GetLedgerState):
             return EncodedLedgerState(msgspec.msgpack.encode(self.state))
         if isinstance(message, AnnounceLedger):

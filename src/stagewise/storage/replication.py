@@ -71,6 +71,8 @@ class _Follower:
     """A reply counts toward the acceptance only if its mirror has this many entries."""
     request_time: float = -math.inf
     """When the last request that the mirror has answered was sent."""
+    lapse_length: int = 0
+    """The length of the leader's log when the mirror last answered after its lease had expired."""
     is_voter: bool = False
     is_current: bool = False
     coordinator_hosts: tuple[str, ...] = ()
@@ -233,11 +235,21 @@ class Replicator:
         return f"{cause} ({'; '.join(problems.values())})"
 
     def has_lease(self) -> bool:
-        """Return whether no other coordinator can have been elected yet."""
-        min_time = self._loop.time() - LEASE_FACTOR * self._failover_seconds
+        """Return whether the confirmed records are all that anyone can have reported.
+
+        Once a quorum has no live leader, it can elect another, and a command can report the last
+        entry. So a lease that expires while an entry is unconfirmed returns only with that entry.
+        """
         return not self.stopped.done() and self._has_majority(
-            lambda follower: follower.is_current and follower.request_time >= min_time
+            lambda follower: (
+                follower.is_current
+                and not self._is_lease_expired(follower)
+                and follower.lapse_length <= self._chain.state.length
+            )
         )
+
+    def _is_lease_expired(self, follower: _Follower) -> bool:
+        return follower.request_time < self._loop.time() - LEASE_FACTOR * self._failover_seconds
 
     def list_conflicts(self) -> tuple[str, ...]:
         conflicts = (
@@ -447,6 +459,8 @@ class Replicator:
                 await asyncio.sleep(RETRY_FACTOR * self._failover_seconds)
                 continue
             follower.sent_confirmed_length = request.confirmed_length
+            if self._is_lease_expired(follower):
+                follower.lapse_length = self._get_length()
             follower.request_time = request_time
             self._process_result(follower, result, round_number)
             with contextlib.suppress(TimeoutError):

@@ -13,7 +13,6 @@ from stagewise.model.layout import list_smallest_stages
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.eviction_text import format_time
 from stagewise.protocol.records import OPERATOR_CHECK, Evidence, Succession, WorkerIdentity
-from stagewise.protocol.storage import LedgerPosition
 from stagewise.protocol.trusted import Application, LostOwner
 from stagewise.protocol.worker import (
     DUPLICATE_KEY_REASON,
@@ -32,7 +31,7 @@ from stagewise.protocol.worker import (
 )
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
-from stagewise.storage.receipts import create_receipt, is_receipt_owner, open_receipt
+from stagewise.storage.receipts import create_receipt, open_receipt
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import Credentials, is_signature_valid
@@ -40,7 +39,11 @@ from stagewise.transport.invitation import Ticket, open_ticket
 from stagewise.transport.peers import get_verifier_addresses, select_members
 from stagewise.transport.token_bucket import TokenBucket
 from stagewise.verifier.hosting import HostedStage
-from stagewise.verifier.ticket_expiry import create_reservation, is_ticket_expired
+from stagewise.verifier.ticket_expiry import (
+    create_reservation,
+    find_lost_enrolment,
+    is_ticket_expired,
+)
 
 NONCE_SIZE = 16
 ADMITTED_MAX_FRAME_BYTES = 8192
@@ -248,18 +251,17 @@ class Admissions:
                 await self._mirror.wait_for_length(self._mirror.state.length + 1)
             if request.public_key in self._mirror.state.revoked_keys:
                 return None
-            if position is not None and not is_receipt_owner(request.receipt, request.public_key):
-                position = None
-            is_expired = ticket is None or self._is_ticket_expired(ticket, position, request)
+            is_expired = ticket is None or self._is_ticket_expired(ticket, request)
             return await self._enrol_worker(ticket, request, is_expired)
 
-    def _is_ticket_expired(
-        self, ticket: Ticket, position: LedgerPosition | None, request: Join
-    ) -> bool:
-        reservation = create_reservation(self._credentials.receipt_key, ticket, request.public_key)
-        is_reserved = hmac.compare_digest(reservation, request.reservation)
-        now = self._host.get_unix_time()
-        return is_ticket_expired(ticket, position, self._mirror.state, now, is_reserved)
+    def _is_ticket_expired(self, ticket: Ticket, request: Join) -> bool:
+        credentials, ledger, public_key = self._credentials, self._mirror.state, request.public_key
+        is_reserved = any(
+            hmac.compare_digest(create_reservation(key, ticket, public_key), request.reservation)
+            for key in (credentials.receipt_key, *(credentials.earlier_receipt_keys or ()))
+        )
+        position = find_lost_enrolment(credentials, request.receipt, public_key, ledger)
+        return is_ticket_expired(ticket, position, ledger, self._host.get_unix_time(), is_reserved)
 
     def _reserve_ticket(self, request: Reserve) -> Reservation:
         """It needs no leader, because `Join` repeats the checks, and also proves the key."""

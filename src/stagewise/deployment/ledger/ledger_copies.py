@@ -64,6 +64,8 @@ class LedgerCopy:
     """The files are not the node's own, so the node may have continued since they were copied."""
     promised_epoch: int = 0
     has_live_leader: bool = False
+    may_give_lease: bool = False
+    """Unlike `has_live_leader`, it is also set just after a restart."""
 
     @property
     def is_voter(self) -> bool:
@@ -200,6 +202,7 @@ async def _download_summary(peers: Peers, name: str) -> LedgerCopy:
         worker_positions=status.worker_positions,
         promised_epoch=status.promised_epoch,
         has_live_leader=status.is_current and status.live_leader is not None,
+        may_give_lease=status.live_leader is not None,
     )
 
 

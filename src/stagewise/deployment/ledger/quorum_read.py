@@ -7,6 +7,7 @@ A record is reported after a quorum of the verifiers and the leader have stored 
 that a command reaches must include one of those holders, even if one machine's disks are old or
 empty; see `storage.completeness`. A verifier learns of a confirmation later, and forgets it in a
 power loss, so the entries beyond its confirmed length count too, if no election can discard them.
+A leader with a lease omits the entry that it awaits, so that counts only once the lease has ended.
 """
 
 import asyncio
@@ -91,6 +92,8 @@ class LedgerView:
         self.conflict = self._find_conflict()
         receipts = [receipt for copy in copies for receipt in copy.receipts]
         self._reported_hashes = {item.head_hash for item in (*receipts, reported_position) if item}
+        self.awaits_lease_end = False
+        """Whether an entry is undecided only because a leader may still omit it."""
         self.is_tail_decided = self.conflict is not None or self._apply_tail()
         if reported_position and not is_other_restore(reported_position, self.state):
             receipts.append(reported_position)
@@ -124,6 +127,12 @@ class LedgerView:
             finding += ", and the run may have replaced a verifier"
         causes = "; ".join(f"{name}: {cause}" for name, cause in self._errors.items())
         return f"the last committed step is unknown: {finding}" + (causes and f" ({causes})")
+
+    def get_reported_length_bound(self) -> int | None:
+        """Return a length that includes each record that was reported before this read."""
+        if not self._include_holder([copy for copy in self._copies if not copy.is_copied]):
+            return None
+        return max(self.state.length, *(copy.get_position()[1] for copy in self._copies))
 
     def _describe_missing_evidence(self) -> str | None:
         mirrors = self._select_mirrors(self._copies)
@@ -284,14 +293,20 @@ class LedgerView:
         if not quorum.can_confirm(holder_names):
             return False
         is_confirmed = entry.hash in self._reported_hashes or self._is_confirmed_by_leader(entry)
-        # No run survives the loss of a sole verifier's disk.
-        if len(quorum.names) == 1 or is_confirmed:
+        if is_confirmed:
             return True
-        return all(
+        # No run survives the loss of a sole verifier's disk.
+        is_durable = len(quorum.names) == 1 or all(
             self._include_leader(holders, domain)
             for domain in quorum.list_failure_domains()
             if quorum.can_confirm((set(quorum.names) - holder_names) | domain)
         )
+        if is_durable and not quorum.can_confirm(
+            [copy.name for copy in holders if not copy.may_give_lease]
+        ):
+            self.awaits_lease_end = True
+            return False
+        return is_durable
 
     def _is_confirmed_by_leader(self, entry: Entry) -> bool:
         """A leader of another epoch may have confirmed a different entry at `entry.index`."""
@@ -308,6 +323,7 @@ class LedgerView:
         return (
             leader is not None
             and leader.is_current
+            and not leader.lacks_lease
             and (leader.confirmed_epoch, leader.confirmed_length) == (entry.epoch, entry.index)
             and leader.candidacy_epoch >= entry.epoch
             and all(copy.get_position() <= position for copy in self._copies)
@@ -360,6 +376,10 @@ class LedgerView:
         )
 
 
+def _truncate_tail(copy: LedgerCopy, max_length: int) -> LedgerCopy:
+    return replace(copy, tail=[entry for entry in copy.tail if entry.index < max_length])
+
+
 def read_current_state(run_directory: RunDirectory, allows_outdated: bool = False) -> LedgerState:
     with open_ledger(run_directory) as ledger:
         return ledger.get_current_state(allows_outdated=allows_outdated)
@@ -370,7 +390,7 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
     """Read the running verifiers, and the files in `run_directory` of all other nodes."""
     if not accepts_backup:
         run_directory.refuse_backup()
-    cluster, coordinators = run_directory.read_config().cluster, None
+    cluster, coordinators, max_length = run_directory.read_config().cluster, None, None
     reported_position = read_reported_position(run_directory)
     needs_receipts = not run_directory.is_local_run()
     peers = Peers(create_host(run_directory.path, run_directory.load_any_credentials()), cluster)
@@ -384,6 +404,8 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
             for remaining_count in reversed(range(READ_ATTEMPT_COUNT)):
                 names = Quorum(peers.cluster).names
                 copies, errors = runner.run(collect_copies(run_directory, peers, names))
+                if max_length is not None:  # A busy leader has a new undecided entry each time.
+                    copies = [_truncate_tail(copy, max_length) for copy in copies]
                 leader = runner.run(request_leader_status(peers, copies))
                 try:
                     ledger = LedgerView(
@@ -406,7 +428,12 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
                     peers.add_verifiers(ledger.state.verifiers)
                 elif ledger.is_tail_decided or not ledger.running_names:
                     break
-                runner.run(asyncio.sleep(RETRY_SECONDS))
+                delay_seconds = RETRY_SECONDS
+                if ledger.awaits_lease_end and remaining_count:
+                    max_length = max_length or ledger.get_reported_length_bound()
+                    # The last delay outlasts the lease of a leader that has failed.
+                    delay_seconds = cluster.failover_seconds / 4 ** (remaining_count - 1)
+                runner.run(asyncio.sleep(delay_seconds))
             if not ledger.state.needs_unused_epoch and ledger.describe_uncertainty() is None:
                 store_reported_position(run_directory, get_operator_position(ledger.state))
             yield ledger

@@ -1,15 +1,18 @@
 """The file in which a new phase keeps the workers of its predecessor until its start."""
 
+import contextlib
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.phases.successor import read_successor
+from stagewise.deployment.ledger.quorum_read import open_ledger
+from stagewise.deployment.phases.successor import Successor, find_successor
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.inheritance import decode_inheritance
+from stagewise.storage.errors import StorageError
 
 FILE_NAME = "predecessor.json"
 
@@ -88,9 +91,18 @@ def _refuse_abandoned_phase(
             "--abandon-phase has replaced this phase. Put it or a link to it there, or pass "
             "--allow-outdated if you know that no other phase has its workers."
         )
-    successor = read_successor(source)
+    state = None
+    # Only the ledger has a replacement by another operator. This phase may have its addresses.
+    if not set(predecessor.source_verifiers).issubset(predecessor.verifiers):
+        with (
+            contextlib.suppress(DeploymentError, OSError, StorageError),
+            open_ledger(source) as view,
+        ):
+            state = view.state
+    successor = find_successor(source, state)
     if successor and successor.replacement_count > predecessor.replacement_count:
+        directory = successor.directory if isinstance(successor, Successor) else "its directory"
         raise DeploymentError(
             f"this phase was abandoned, and the workers of run {predecessor_id} continue in run "
-            f"{successor.run_id}. Use {successor.directory}."
+            f"{successor.run_id}. Use {directory}."
         )
