@@ -14,3 +14,6 @@ In a large held-out part, which samples an eighth of the passages, the same happ
 **Cost.** Not measured. For a large held-out part of conversations, the scan consults its filter at each token, and not at an eighth of them. It is cached.
 
 **Test.** `test_short_reply_after_a_template_is_a_copy_only_if_it_recurs`.
+
+**The first version was wrong.** It took one passage for each conversation. A second model tester then held out copies that differed only in the last of five replies, and lost the whole loss to a shared "You are welcome".
+Each reply now has its last passage, and one that is a template is ignored. `test_every_short_reply_counts_unless_it_is_a_template` has both cases.

@@ -305,3 +305,24 @@ def test_token_file_that_differs_from_its_recorded_hash_is_refused(tmp_path):
     path.write_bytes(content[:-400] + bytes(400))
     with pytest.raises(DataError, match=r"chat\.bin is damaged"):
         check_data(create_config(path, sequence_length=128))
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_every_short_reply_counts_unless_it_is_a_template(tmp_path, is_copy):
+    """A copy differs only in its last reply. Distinct conversations share only that one."""
+    generator = random.Random(0)
+    instruction, *contexts = (generator.randbytes(20).hex() for _ in range(41))
+    replies = [[generator.randbytes(3).hex() for _ in range(3)] for _ in range(800)]
+    conversations = []
+    for index, (first, second, last) in enumerate(replies):
+        own = [*replies[index % 40][:2], last] if is_copy else [first, second, "ok"]
+        prompt = contexts[index % 40] + instruction
+        conversations.append([prompt, own[0], instruction, own[1], instruction, own[2]])
+    assert estimate_duplicated_fraction(tmp_path, conversations) == is_copy
+
+
+def test_index_that_ends_in_zeros_is_refused(tmp_path):
+    index = prepare_conversations(tmp_path, [10]).with_suffix(".idx")
+    index.write_bytes(index.read_bytes()[:-400] + bytes(400))
+    with pytest.raises(DataError, match=r"chat\.idx is damaged"):
+        check_data(create_config(index.with_suffix(".bin"), sequence_length=128))

@@ -17,6 +17,7 @@ from stagewise.data.paths import (
 _SPLIT_NAMES = "val|valid|validation|test|eval|evaluation|held[-_]?out|hold[-_]?out"
 HELD_OUT_FILE_PATTERN = re.compile(rf"(?<![a-z])({_SPLIT_NAMES})(?![a-z])")
 HELD_OUT_NAME_PATTERN = re.compile(rf"({_SPLIT_NAMES}|dev)([-_]?(set|data|split|\d.*))?")
+SPLIT_PATTERN = re.compile(rf"(?<![a-z])(?:(train|training)|{_SPLIT_NAMES}|dev)(?![a-z])")
 DESCRIPTION_FILE_PATTERN = re.compile(r"readme.*|licen[cs]e.*|merges\.txt|vocab\.txt|.*\.json")
 
 
@@ -93,14 +94,17 @@ def _list_relative_names(path: str, files: list[Path]) -> list[Path]:
 
 
 def _list_held_out_names(names: list[Path]) -> list[Path]:
-    """A name also counts if another has `train` in place of its split, as `NAME-valid.txt` does."""
-    texts = [str(name).lower() for name in names]
-    other_texts = set(itertools.filterfalse(HELD_OUT_FILE_PATTERN.search, texts))
+    """A split's name also counts after a prefix that precedes `train` in another name."""
+    matches = [SPLIT_PATTERN.search(str(name).lower()) for name in names]
+    splits = [
+        (match.string[: match.start()], bool(match[1])) if match else None for match in matches
+    ]
+    prefixes = {prefix for prefix, is_training in filter(None, splits) if is_training}
+    held_out_splits = {(prefix, False) for prefix in prefixes}
     return [
         name
-        for name, text in zip(names, texts, strict=True)
-        if _is_held_out(name)
-        or (text not in other_texts and HELD_OUT_FILE_PATTERN.sub("train", text) in other_texts)
+        for name, split in zip(names, splits, strict=True)
+        if _is_held_out(name) or split in held_out_splits
     ]
 
 

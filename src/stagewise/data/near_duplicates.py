@@ -32,7 +32,7 @@ TEMPLATE_FRACTION, MIN_TEMPLATE_COUNT = 0.1, 16
 MAX_COMPLETE_TOKEN_COUNT, MIN_SAMPLED_FRACTION = 1 << 18, 1 / 8
 """Of more held-out tokens, only the passages with the lowest hashes are looked up."""
 PROMPT, REPLY, ENDING = range(PART_COUNT := 3)
-"""The parts of a segment. `ENDING` is the last passage of replies that have none in `REPLY`."""
+"""The parts of a segment. `ENDING` has each reply's last passage, if `REPLY` has none."""
 FILTER_BIT_COUNT = 22
 MAX_THREAD_COUNT, MIN_THREAD_CHUNK_COUNT = 8, 8
 
@@ -129,23 +129,25 @@ def _sample_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.
     hashes, ends = hashes[selected], ends[selected]
     is_reply = mark_counted(text.tokens[ends])
     parts = PART_COUNT * text.segment_indices[ends] + np.where(is_reply, REPLY, PROMPT)
-    endings = _find_reply_endings(text, length, text.segment_indices[ends[is_reply]])
-    return (
-        np.append(hashes, _hash_passages_at(text, length, endings)),
-        np.append(parts, PART_COUNT * text.segment_indices[endings] + ENDING),
-    )
+    endings, indices = _hash_reply_endings(text, length, text.segment_indices[ends[is_reply]])
+    return np.append(hashes, endings), np.append(parts, PART_COUNT * indices + ENDING)
 
 
-def _find_reply_endings(text: HeldOutText, length: int, omitted_indices: np.ndarray) -> np.ndarray:
-    """Return the end of the last counted passage of each conversation not in `omitted_indices`.
+def _hash_reply_endings(
+    text: HeldOutText, length: int, omitted_indices: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the hash and the segment index of each reply's last passage, unless it is a template.
 
     That passage has the whole of a short reply, which may follow a template or miss the sample.
     """
     ends, is_counted = text.find_passage_ends(length), mark_counted(text.tokens)
-    if is_counted.all():
-        return ends[:0]
-    ends = ends[is_counted[ends] & ~np.isin(text.segment_indices[ends], omitted_indices)]
-    return ends[np.diff(text.segment_indices[ends], append=-1) != 0]
+    continues = np.append(is_counted[1:], False) & (np.diff(text.segment_indices, append=-1) == 0)
+    is_ending = is_counted & ~continues
+    ends = ends[:0] if is_counted.all() else ends[is_ending[ends]]
+    hashes, indices = _hash_passages_at(text, length, ends), text.segment_indices[ends]
+    selected, is_template = _find_templates(hashes, indices, len(text.segments))
+    selected = selected[~is_template[selected] & ~np.isin(indices[selected], omitted_indices)]
+    return hashes[selected], indices[selected]
 
 
 def _hash_passages_at(text: HeldOutText, length: int, ends: np.ndarray) -> np.ndarray:
@@ -161,10 +163,17 @@ def _hash_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.nd
     ends = text.find_passage_ends(length)
     hashes = _hash_passages_at(text, length, ends)
     hashes, ends = hashes[hashes <= max_hash], ends[hashes <= max_hash]
-    indices, ordinals = text.segment_indices[ends], np.unique(hashes, return_inverse=True)[1]
-    first_indices = np.unique(ordinals * len(text.segments) + indices, return_index=True)[1]
-    min_count = _get_min_template_count(len(text.segments))
-    return hashes, ends, first_indices, np.bincount(ordinals[first_indices])[ordinals] >= min_count
+    return hashes, ends, *_find_templates(hashes, text.segment_indices[ends], len(text.segments))
+
+
+def _find_templates(
+    hashes: np.ndarray, segment_indices: np.ndarray, segment_count: int
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the indices of each segment's distinct `hashes`, and which hashes are templates."""
+    ordinals = np.unique(hashes, return_inverse=True)[1]
+    first_indices = np.unique(ordinals * segment_count + segment_indices, return_index=True)[1]
+    min_count = _get_min_template_count(segment_count)
+    return first_indices, np.bincount(ordinals[first_indices])[ordinals] >= min_count
 
 
 class _PassageIndex:

@@ -107,8 +107,13 @@ class MegatronIndex:
 
     def _hash_content(self, content: np.ndarray, status: os.stat_result) -> str:
         def hash_arrays() -> bytes:
-            lengths, _, first_sequences = (a.view("u1").data for a in self._split_content(content))
-            return blake3(lengths).update(first_sequences).digest()
+            lengths, _, first_sequences = self._split_content(content)
+            if (first_sequences[1:] < first_sequences[:-1]).any():
+                raise DataError(
+                    f"{self._path} is damaged: its table of documents decreases. Copy or prepare "
+                    "the file again."
+                )
+            return blake3(lengths.view("u1").data).update(first_sequences.view("u1").data).digest()
 
         return compute_cached_by_status(hash_arrays, status, "boundaries").hex()
 

@@ -10,7 +10,7 @@ import functools
 import json
 import logging
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -56,6 +56,7 @@ from stagewise.model.labels import mark_counted
 from stagewise.model.layout import create_layout
 from stagewise.model.metadata import write_checkpoint_metadata
 from stagewise.model.reference import VALIDATION_BATCH_TOKENS, run_stage
+from stagewise.protocol.data_records import DataVersion
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.ledger_state import LedgerState
 
@@ -129,7 +130,7 @@ class CommittedModel:
                     f"the tokenizer {tokenizer.name} lacks the added token with ID {token_id} of "
                     f"the training data. Tokenize {path} with `stagewise prepare-data --tokenizer`."
                 )
-            if tokenizer and self._data and self._data.parses_special_tokens:
+            if tokenizer and _parses_special_tokens(self._trained or [self._data]):
                 return load_tokenizer(tokenizer.name, tokenizer.end_token_id, True)
             return tokenizer
 
@@ -312,3 +313,11 @@ def _fetch_weights(
         if not (run_directory.path / METADATA_DIRECTORY_NAME).is_dir():
             raise
     return weights, ledger.state
+
+
+def _parses_special_tokens(versions: Sequence[DataVersion | None]) -> bool:
+    """The last version decides, unless it has conversations and may thus have no text."""
+    for version in filter(None, reversed(versions)):
+        if version.parses_special_tokens or not version.chat_template_hashes:
+            return version.parses_special_tokens
+    return False

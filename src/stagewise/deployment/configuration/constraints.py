@@ -23,6 +23,8 @@ def check_relations(config: RunConfig) -> None:
     check_model(config.model)
     _check_stage_size(config)
     _check_cluster(config.cluster)
+    if config.model.hidden_size == 1 and config.compression.weight_gradient == "auto":
+        raise SettingError("model.hidden_size", 1, "use at least 2, which the checksum needs.")
     optimizer = config.optimizer
     warmup_steps, decay_steps = resolve_schedule(optimizer, config.training.step_count)
     steps = {"warmup_steps": warmup_steps, "decay_start_step": optimizer.decay_start_step}
