@@ -95,6 +95,13 @@ def test_throttled_backup_verifier_is_not_reported_as_the_optimizer(monkeypatch)
     assert (bottleneck.stage_index, bottleneck.resource) == (1, "backup")
 
 
+def test_throttled_backup_verifier_that_can_be_replaced_is_not_reported_as_the_optimizer():
+    with create_harness(3, "local.verifier_count=3") as harness:
+        harness.run_steps(4)
+        bottleneck = measure_throttled_bottleneck(harness, harness.cluster.verifiers[2:], 0.1)
+    assert bottleneck.resource != "optimizer"
+
+
 def test_throttled_workers_are_not_reported_as_the_verifier():
     with create_harness(3, "training.overlap_ramp_steps=0") as harness:
         harness.run_steps(4)

@@ -131,7 +131,23 @@ def _run_phases(
         if scenario.role == "worker":
             cluster.wait_for_contribution(victim)
     _wait_for_full_strength(cluster, honest_workers)
+    if scenario.role == "verifier":
+        _require_service(cluster, victim)
+        _wait_for_full_strength(cluster, honest_workers)
     return intervals
+
+
+def _require_service(cluster: RecordedCluster, verifier: str) -> None:
+    """Require that `verifier` commits steps. As the standby, it gets a stage only by a failure."""
+
+    def list_owners(status):
+        return [stage.owner for stage in status.stages]
+
+    owners = list_owners(cluster.wait_until(lambda status: status.state == "training"))
+    if verifier not in owners:
+        with _inject_fault(cluster, None, owners[1], "kill"):
+            cluster.wait_until(lambda status: verifier in list_owners(status))
+            cluster.wait_for_more_steps(3)
 
 
 def _wait_for_full_strength(cluster: RecordedCluster, honest_workers: Sequence[str]) -> str:

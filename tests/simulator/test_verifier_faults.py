@@ -161,6 +161,42 @@ def test_substitute_deletes_a_stage_after_handing_it_back(monkeypatch):
     run_episode(run, lambda cluster: len(cluster.verifiers) == len(cluster.stage_workers) == 3)
 
 
+def test_substitute_deletes_a_stage_after_losing_it_in_a_run_with_a_standby(monkeypatch):
+    """Only the substitute's own failure returns the stage to its default holders."""
+    scrub_blobs = BlobStore.scrub_blobs
+
+    async def scrub_only_substitute(store):
+        if store._name == "verifier-0":
+            await scrub_blobs(store)
+
+    monkeypatch.setattr(BlobStore, "scrub_blobs", scrub_only_substitute)
+
+    async def run(simulation, owner):
+        def has_default_holders():
+            stage = get_status(simulation).stages[1]
+            return {stage.owner, stage.backup} == {owner.name, backup.name}
+
+        substitute, _, backup = simulation.cluster.verifiers
+        path = get_blob_path(simulation.timeline.steps[0].commit.stages[1].snapshot)
+        restart = simulation.injector.kill_process(owner)
+        assert await simulation._wait_until(lambda: path in substitute.disk.files, 30)
+        restart()
+        await simulation.require_commits(3)
+        restart = simulation.injector.kill_process(substitute)
+        await simulation.require_commits(3)
+        assert await simulation._wait_until(has_default_holders, 30)
+        assert await simulation._wait_until(
+            lambda: "no second copy" not in str(get_status(simulation).warnings), 30
+        )
+        content, backup.disk.files[path] = backup.disk.files[path], b"damaged"
+        assert path in substitute.disk.files
+        restart()
+        assert await simulation._wait_until(lambda: path not in substitute.disk.files, 30)
+        assert owner.disk.files[path] == backup.disk.files[path] == content
+
+    run_episode(run, lambda cluster: (len(cluster.verifiers), len(cluster.stage_workers)) == (3, 2))
+
+
 def test_settings_beyond_the_memory_are_refused():
     async def run(simulation, owner):
         indices = range(len(simulation.cluster.stage_workers))

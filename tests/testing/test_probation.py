@@ -25,7 +25,7 @@ from tests.testing.harness_runs import (
 NO_RAMP = "training.overlap_ramp_steps=0"
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16", NO_RAMP)
 
-probe_attempt_numbers = set()
+probe_attempt_numbers, omitted_error_attempt_numbers = set(), set()
 
 
 class SingleTarget:
@@ -72,10 +72,22 @@ class ZerosAndRepeatedTaskErrors(AdmittedZeros):
 
     def transform_tensor(self, tensor, context):
         number = context.attempt_number
-        if self.has_sent_zeros and number > max(probe_attempt_numbers, default=number):
+        if number > max(probe_attempt_numbers, default=number):
+            if self.has_sent_zeros:
+                probe_attempt_numbers.clear()
+                raise WithheldResultError("a task error")
+            omitted_error_attempt_numbers.add(number)
+        self.has_sent_zeros |= number not in probe_attempt_numbers
+        return super().transform_tensor(tensor, context)
+
+
+class ZerosAndEarlyTaskErrors(AdmittedZeros):
+    """Fails its first admitted task after every probe, also before it has sent zeros."""
+
+    def transform_tensor(self, tensor, context):
+        if context.attempt_number > max(probe_attempt_numbers, default=context.attempt_number):
             probe_attempt_numbers.clear()
             raise WithheldResultError("a task error")
-        self.has_sent_zeros |= number not in probe_attempt_numbers
         return super().transform_tensor(tensor, context)
 
 
@@ -236,13 +248,21 @@ def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
 
 def test_p4_worker_that_fails_a_task_after_each_probe_is_evicted(monkeypatch):
     """P4 bounds the maximum over all attackers, so every seed must pass."""
-    for seed in range(12):
-        arguments = ("ZerosAndRepeatedTaskErrors", f"training.seed={seed}")
+
+    def run_attack(attack, seed):
         with monkeypatch.context() as patch:
-            result = run_probe_aware_attack(
-                patch, *arguments, attempt_limit=24, has_final_strikes=True
+            return run_probe_aware_attack(
+                patch, attack, f"training.seed={seed}", attempt_limit=24, has_final_strikes=True
             )
-        assert_evicted_without_damage(result)
+
+    for seed in range(12):
+        omitted_error_attempt_numbers.clear()
+        assert_evicted_without_damage(run_attack("ZerosAndRepeatedTaskErrors", seed))
+        if omitted_error_attempt_numbers:  # Otherwise both attackers send the same messages.
+            result = run_attack("ZerosAndEarlyTaskErrors", seed)
+            # A worker that is on probation before its first attack may only ever fail its tasks.
+            if result.attackers[0].first_attack_attempt is not None:
+                assert_evicted_without_damage(result)
 
 
 @pytest.mark.parametrize("target", ["activation", "weight_gradient"])

@@ -228,13 +228,19 @@ def test_upload_is_fetched_at_the_rate_that_hand_offs_leave_and_within_a_window(
     run_in_virtual_time(check_requests())
 
 
-def test_audits_follow_the_device_while_the_uplink_is_busy():
+@pytest.mark.parametrize(
+    ("last_admitted_attempt", "expected_counts"),
+    [(1, [2, 3, 4]), (0, [1 + len(FETCHES)] * 3)],
+    ids=["later_attempt", "no_hand_off_would_wait"],
+)
+def test_audits_follow_the_device_while_the_uplink_is_busy(last_admitted_attempt, expected_counts):
     async def check_requests():
         link = RecordedLink()
-        link.timing._typical.pass_seconds, link.last_admitted_attempt = 1 / 3, 1
+        link.timing._typical.pass_seconds = 1 / 3
+        link.last_admitted_attempt = last_admitted_attempt
         link.send_request(Done(), Done, RequestCost(RequestKind.TRANSFER, reply_size=10**12))
         link.send_bulk(FETCHES, Queue.AUDITS, RequestCost(RequestKind.AUDIT))
-        assert await count_sent_requests(link, [0.5, 1.5, 2.5]) == [2, 3, 4]
+        assert await count_sent_requests(link, [0.5, 1.5, 2.5]) == expected_counts
 
     run_in_virtual_time(check_requests())
 

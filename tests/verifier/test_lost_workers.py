@@ -1,5 +1,7 @@
 """A lost contributor's share is completed without a further upload. All times are virtual."""
 
+from collections import Counter, defaultdict
+
 import pytest
 
 from stagewise.protocol.base import RequestError
@@ -72,6 +74,22 @@ def test_p1_wrong_bytes_of_an_auditor_give_it_a_strike_and_are_not_used(monkeypa
     requests, strike_counts = run_with_failure(monkeypatch, is_fetch)
     assert count_uploaded_microbatches(requests) > 24
     assert len(senders) >= 2 and strike_counts == {1: len(senders)}
+
+
+def test_p1_wrong_bytes_of_an_auditor_give_it_a_strike_in_each_attempt(monkeypatch):
+    """Auditors also supply parts of the uploads of workers that have not failed."""
+
+    def send_zeros(uploads, request, checks_digest):
+        if size := len(fetch_upload(uploads, request, False).payload):
+            attempts_by_sender[uploads].add(request.attempt.number)
+        return WeightGradient(memoryview(bytes(size)))
+
+    fetch_upload, attempts_by_sender = AuditedUploads.fetch_upload, defaultdict(set)
+    monkeypatch.setattr(AuditedUploads, "fetch_upload", send_zeros)
+    requests, strike_counts = run_with_failure(monkeypatch, is_fetch)
+    assert count_uploaded_microbatches(requests) > 24
+    expected = Counter(i + 1 for item in attempts_by_sender.values() for i in range(len(item)))
+    assert len(attempts_by_sender) >= 2 and strike_counts == expected
 
 
 @pytest.mark.parametrize("finished_count", [1, 2])

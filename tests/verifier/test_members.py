@@ -205,6 +205,12 @@ def test_workers_that_move_in_are_a_quorum_only_above_a_third(initial_count):
         assert stage.can_commit(range(120, 120 + count)) == is_quorum
 
 
+def test_newcomer_and_two_workers_that_move_in_are_no_quorum_of_seven():
+    stage = Stage(7)
+    stage.ledger.apply(Rebalance(tuple(WorkerMove(key, 0, b"") for key in range(120, 123))))
+    assert not stage.can_commit([7, 120, 121])
+
+
 def test_two_colluders_that_move_in_are_no_quorum_of_seven():
     stage = Stage(5)
     stage.ledger.apply(Rebalance(tuple(WorkerMove(key, 0, b"") for key in (120, 121))))
