@@ -41,13 +41,15 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     StepPrepared,
+    StrikeReceived,
     TaskReceived,
     UploadsSummed,
     WorkersImpaired,
     compute_digest,
 )
 from stagewise.testing.history.history import History
-from stagewise.testing.history.strikes import check_strike_durability
+from stagewise.testing.history.strikes import check_strike_durability, check_strikes
+from stagewise.verifier.audits.gross_results import GROSS_UPLOAD_DETAIL
 from tests.promises.recorded_cluster import RecordedCluster, check_history
 
 STEP = 25
@@ -462,6 +464,26 @@ def test_each_strike_adds_to_the_earlier_ones(history, is_record_reset):
         records.append(Strikes({0: encode_record(record)}))
     altered = dataclasses.replace(history, events=[], records=records)
     assert any(check_strike_durability(altered)) == is_record_reset
+
+
+@pytest.mark.parametrize(
+    ("attack", "kind", "is_violation"),
+    [
+        (AttackSpec("noise"), "upload", False),
+        (AttackSpec("noise"), "audit", True),
+        (AttackSpec("noise", start_step=STEP + 1), "upload", True),
+        (AttackSpec("slow", options={"reviewer": "contradict"}), "upload", True),
+    ],
+)
+def test_strike_for_a_gross_upload_needs_an_attacked_upload(history, attack, kind, is_violation):
+    attempt, name = get_commit(history).attempt, "worker-2-9"
+    events = [
+        TaskReceived("verifier-2", attempt, None, node=name),
+        ResultSent(kind, attempt, (0,), (), node=name),
+        StrikeReceived(detail=GROSS_UPLOAD_DETAIL, node=name),
+    ]
+    altered = dataclasses.replace(history, events=events, attacks={name: attack})
+    assert any(check_strikes(altered)) == is_violation
 
 
 def test_noise_does_not_change_the_losses_of_one_repeated_token(history):

@@ -1,5 +1,6 @@
 """P6 and P9: a stage that cannot be verified stalls the run by name, and slowness costs time."""
 
+import itertools
 import os
 import time
 from pathlib import Path
@@ -195,9 +196,20 @@ def test_stage_with_only_attackers_commits_no_repeated_gradient(tmp_path, target
     assert status.committed_step_count <= 3
     history = read_history(cluster.run_directory)
     # Two attackers are a majority, and can outvote a result of the third that is still true.
-    expected = tuple(f"{name} sent only honest results" for name in history.attacks)
+    expected = tuple(f"{name} sent only honest results" for name in list_outvoted_names(history))
     violations = [item for item in find_violations(history) if not item.detail.startswith(expected)]
     assert history.timeline.steps and not violations, violations[:10]
+
+
+def list_outvoted_names(history) -> list[str]:
+    """Return the attackers with a digest against which two other attackers have agreed."""
+    return [
+        name
+        for votes in history.votes.values()
+        for own_names, other_names in itertools.permutations(votes.values(), 2)
+        for name in own_names & history.attacks.keys()
+        if len(other_names & history.attacks.keys() - {name}) >= 2
+    ]
 
 
 def has_eviction(status: RunStatus) -> bool:
@@ -211,11 +223,11 @@ def repair_stage_with_honest_minority(cluster: RecordedCluster, refusal_count: i
             status.committed_step_count > 5 or status.refused_attempt_count > refusal_count + 20
         )
     )
-    if status.committed_step_count == 5:
+    if status.committed_step_count <= 5:
         for name in read_attack_plan(cluster.run_directory).attacks:
             if (worker := find_worker(status, name)).state != "evicted":
                 cluster.evict_worker(worker.worker_id)
-    return status.committed_step_count == 5
+    return status.committed_step_count <= 5
 
 
 def repair_stage_with_one_honest_worker(

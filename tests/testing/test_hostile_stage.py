@@ -1,5 +1,7 @@
 """P6: what the verifier's own checks stop if every worker of a stage is hostile."""
 
+import contextlib
+
 import pytest
 
 from stagewise.adversaries.specification import parse_attack_spec
@@ -129,8 +131,15 @@ def test_p6_hostile_stage_commits_no_scaled_update():
     assert not count_committed_corruption(f"{__name__}:ScaledUpdate,stage=1", 2)
 
 
-def test_quorum_of_honest_workers_ends_the_stall_of_noise_uploads(monkeypatch):
-    disable_final_strikes(monkeypatch)  # They would evict all three attackers.
+@pytest.mark.parametrize("has_final_strikes", [False, True])
+def test_quorum_of_honest_workers_ends_the_stall_of_noise_uploads(monkeypatch, has_final_strikes):
+    """Final strikes evict all three attackers. Without them, the attackers stay in the stage."""
+
+    def expect_stall():
+        return pytest.raises(StallError) if has_final_strikes else contextlib.nullcontext()
+
+    if not has_final_strikes:
+        disable_final_strikes(monkeypatch)
     overrides = (
         *("local.workers_per_stage=4", "local.emulate_links=false", "training.seed=1"),
         *("compression.weight_gradient=float32", "compression.hand_off=float32"),
@@ -140,10 +149,13 @@ def test_quorum_of_honest_workers_ends_the_stall_of_noise_uploads(monkeypatch):
         harness.add_attacks(["noise,target=weight_gradient,stage=2,count=3,start_step=5"])
         [honest] = [item for item in harness.cluster.list_workers(2) if not item.record.attack]
         honest.machine.kill_process()
-        harness.run_steps(6, max_refusal_count=21)
+        with expect_stall():
+            harness.run_steps(6, max_refusal_count=21)
         assert harness.totals.step_count == 5
+        assert len(harness.totals.state.evictions) == 3 * has_final_strikes
         honest.machine.start_process()
-        harness.run_steps(6, max_refusal_count=10)
+        with expect_stall():
+            harness.run_steps(6, max_refusal_count=10)
         assert harness.totals.step_count == 5, "no peer can confirm the only honest worker"
         harness.cluster.add_worker(2)
         harness.run_steps(10, max_refusal_count=20)

@@ -30,6 +30,7 @@ EventType = TypeVar("EventType", bound=Event)
 
 REPEATING_ATTACKS = ("constant", "stale")
 GROSS_ATTACKS = ("zeros", "noise", "non_finite", "scale", *REPEATING_ATTACKS)
+DELIVERY_ATTACKS = ("withhold", "slow")
 MIN_GROSS_FACTOR = 2
 _TASK_KINDS = {
     "activation": "forward",
@@ -42,7 +43,7 @@ _TASK_KINDS = {
 def is_delivery_attack(attack: AttackSpec) -> bool:
     """Such a worker sends only honest results and audits, so it must not be evicted."""
     has_false_audits = attack.options.get("reviewer") in ("contradict", "noise", "lazy")
-    return attack.name in ("withhold", "slow") and not has_false_audits
+    return attack.name in DELIVERY_ATTACKS and not has_false_audits
 
 
 def is_gross_attack(attack: AttackSpec) -> bool:

@@ -6,21 +6,32 @@ from collections.abc import Iterator
 
 from stagewise.detection.worker_record import WorkerRecord, decode_record
 from stagewise.protocol.records import Strikes
-from stagewise.testing.history.events import DetectorLoaded, StrikeReceived, TaskReceived
-from stagewise.testing.history.history import History, is_delivery_attack
+from stagewise.testing.history.events import (
+    DetectorLoaded,
+    ResultSent,
+    StrikeReceived,
+    TaskReceived,
+)
+from stagewise.testing.history.history import DELIVERY_ATTACKS, History, is_delivery_attack
 from stagewise.verifier.audits.gross_results import GROSS_UPLOAD_DETAIL
 
 
 def check_strikes(history: History) -> Iterator[str]:
     """A worker that sends only honest results gets no strike, whatever the others send."""
     attacking_names, contradicted_names = set(), _collect_contradicted_names(history)
+    uploading_names = set[str]()
     for event in history.events:
         if isinstance(event, TaskReceived) and (attack := history.attacks.get(event.node)):
             if event.attempt.step >= attack.start_step and not is_delivery_attack(attack):
                 attacking_names.add(event.node)
+        elif isinstance(event, ResultSent):
+            is_upload = event.kind == "upload" and event.node in attacking_names
+            if is_upload and history.attacks[event.node].name not in DELIVERY_ATTACKS:
+                uploading_names.add(event.node)
         elif isinstance(event, StrikeReceived):
             # A gross upload needs no vote, so no other digest may exist.
-            is_wrong = event.node in contradicted_names or event.detail == GROSS_UPLOAD_DETAIL
+            is_gross = event.detail == GROSS_UPLOAD_DETAIL and event.node in uploading_names
+            is_wrong = is_gross or event.node in contradicted_names
             if not (is_wrong and event.node in attacking_names):
                 yield f"{event.node} sent only honest results, and got a strike: {event.detail}"
 
