@@ -8,10 +8,10 @@ The runs below are in virtual time, with three stages and a delay of 7 s each wa
 
 | Cause | Fix | Test |
 |---|---|---|
-| Each step's deltas fill the verifier's link, so a worker measures half of its downlink or less. Its queue was long by plan, for its device, and so its hand-offs moved | A link has slowed down only if its queue takes 1.5 times as long as at the planned rates | `only_if_its_queue_takes_longer` |
+| A worker reports half of its earlier downlink: each step's deltas fill the verifier's link, or the earlier rate was too high. Its queue was long by plan, for its device, and so its hand-offs moved | A link has slowed down only if its queue takes 1.5 times as long as at the planned rates | `only_if_its_queue_takes_longer` |
 | A worker's results of two attempts can go to two relays at once. Each frame then showed half of the uplink | The estimate counts connections, and not only whether one is a relay's | `results_for_two_relays` |
 
-At 128 workers, 39 microbatches moved in 14 steps before, and none after. Single replies that are late by about 2 s still move a few.
+At 128 workers, 39 and 28 microbatches moved in two runs of 14 steps before, and none after. Single replies that are late by about 2 s still move a few.
 
 **Wrong lead.** Most of the moves with relays came from the benchmark: its engine sent 4 KB for the first stage's empty input gradients. That is corrected.
 
@@ -33,9 +33,14 @@ At 128 workers, 39 microbatches moved in 14 steps before, and none after. Single
 |---|--:|--:|--:|--:|
 | Before | 13.1 | 51.9 | 58.2 | 9.4; 15.4 |
 | Both | 13.3 | 50.1 | 55.2 | 8.8; 11.4 |
+| Before, with exact frame times | 12.0 | 47.5 | 50.4 | 5.5; 7.6 |
+| Both, with them | 12.1 | 46.9 | 51.4 | 5.0; 7.1 |
 
-**The gain at 128 workers is small, and the real run was not repeated.** The last auditors there have fast uplinks and downlink estimates that vary twofold, and their audits are paced by those estimates.
-I suspect samples from the bursts of deltas: in the scale model, only deltas have frames long enough to take precedence.
+**The gain at 128 workers is small. Virtual time does not reproduce the 24 s, and the real run was not repeated.**
+
+The last auditors of the first two rows had slow downlinks that were estimated at twice their rate or more. At 40 Gbit/s, the emulator delivers a short frame at once, so the worker times it as 0 s.
+The last two rows have a tenth of its timer tolerance, which avoids that, and their steps are at the limit of the devices.
+I first suspected a full link of the verifier, but 160 Gbit/s left the tail as long. Whether real connections overestimate a downlink in the same way is open.
 
 ## Drawn auditors are still not replaced for speed
 
@@ -50,8 +55,9 @@ Three stages with ten auditors each, 12 timed steps, and all changes of [the del
 
 | Seed | Quiet: before | After | Links redrawn every 240 s: before | After |
 |--:|--:|--:|--:|--:|
-| 1 | 13.5; 52.0 | 13.6; 52.1 | 14.5; 57.3 | 15.4; 59.4 |
-| 2 | 13.8; 53.7 | 13.8; 54.5 | 14.5; 57.1 | 14.7; 57.3 |
-| 3 | 13.7; 54.3 | 13.7; 54.7 | 14.6; 57.4 | Not finished |
+| 1 | 13.5; 52.0 | 13.6; 52.1 | 14.5; 57.3 | 16.1; 60.4 |
+| 2 | 13.8; 53.7 | 13.8; 54.5 | 14.5; 57.1 | 14.4; 56.7 |
+| 3 | 13.7; 54.3 | 13.7; 54.7 | 14.6; 57.4 | 14.0; 55.9 |
 
-Without the change to `scheduling.participation`, the last column was 16.1; 60.4, then 14.4; 56.7, and 14.0; 55.9.
+If a short backoff also lowered the number of contributors, the last column was 15.4; 59.4, then 14.7; 57.3, and 15.2; 58.7. So only a long one does.
+The quiet runs and seed 2 precede that rule, which changed nothing on the other two seeds.
