@@ -88,7 +88,7 @@ From reading the code, unless a run is named.
 - With over 4,096 token files, moving an `.idx` ends a masked run's coordinator.
 - Spare embedding rows are not reset for new tokens if another tool wrote the token files.
 - With `click` 8.1.0, an invalid `--hours` is refused without its cause.
-- In a stage of 4, after a withheld upload, a worker with 8 kbit/s got the repetition although two fast peers were live: 20 s against 3 s. One seed, with a draw that prefers the slowest auditor.
+- In a stage of 4, after a withheld upload, a worker with 8 kbit/s got the repetition although two fast peers were live: 20 s against 3 s. One seed, with a draw that prefers the slowest auditor. Two later runs of that kind took at most 1.6 s, against 0.9 s.
 
 ## After the work on speed
 
