@@ -61,3 +61,6 @@ Three stages with ten auditors each, 12 timed steps, and all changes of [the del
 
 If a short backoff also lowered the number of contributors, the last column was 15.4; 59.4, then 14.7; 57.3, and 15.2; 58.7. So only a long one does.
 The quiet runs and seed 2 precede that rule, which changed nothing on the other two seeds.
+
+On real processes, three stages of 12 workers with 96 microbatches took 14.8 s a step, in one run of 16 steps at an eighth of the speed, without a control.
+No attempt was refused, and the three attackers and no honest worker were evicted.
