@@ -2,9 +2,10 @@
 
 import click
 import pytest
+from click.testing import CliRunner
 
 from stagewise.cli.main import COMMAND_SUMMARIES, main
-from stagewise.cli.options import LocalPath
+from stagewise.cli.options import LocalPath, pass_run_directory
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.deployment.errors import DeploymentError
 from stagewise.files import check_local_path
@@ -65,3 +66,12 @@ def test_setting_refuses_a_url_although_such_a_directory_exists(tmp_path, monkey
     (tmp_path / URL).mkdir(parents=True)
     with pytest.raises(DeploymentError, match="is a URL"):
         load_config(overrides=[f"{key}={URL}"])
+
+
+def test_directory_argument_overrides_a_missing_directory_in_the_environment(tmp_path):
+    command = click.command()(
+        pass_run_directory(lambda run_directory: click.echo(run_directory.path))
+    )
+    runner = CliRunner(env={"STAGEWISE_RUN_DIR": str(tmp_path / "missing")})
+    assert runner.invoke(command, [str(tmp_path)]).output == f"{tmp_path}\n"
+    assert "does not exist" in runner.invoke(command, []).output

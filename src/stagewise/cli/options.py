@@ -57,6 +57,15 @@ override_option = click.option(
 )
 
 
+class _RunDirectoryOption(click.Option):
+    """Ignores its environment variable if `DIR` is given, which click has processed by then."""
+
+    def resolve_envvar_value(self, ctx: click.Context) -> str | None:
+        if isinstance(ctx.params.get("directory_argument"), Path):
+            return None
+        return super().resolve_envvar_value(ctx)
+
+
 def pass_run_directory(function: Callable[..., None]) -> Callable[..., None]:
     """Pass `run_directory`, from the argument `DIR`, from `--run-dir`, or the working directory."""
 
@@ -64,6 +73,7 @@ def pass_run_directory(function: Callable[..., None]) -> Callable[..., None]:
     @click.option(
         "--run-dir",
         "directory_option",
+        cls=_RunDirectoryOption,
         type=EXISTING_DIRECTORY,
         envvar="STAGEWISE_RUN_DIR",
         show_envvar=True,
