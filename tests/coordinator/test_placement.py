@@ -76,7 +76,17 @@ def test_stage_returns_from_a_standby_that_it_has_outgrown():
     initial = compute_placements(3, (), ALL, [])
     failed_over = compute_placements(3, initial, SURVIVORS, SURVIVORS)
     excess_stages = {("verifier-3", 1): "needs more disk space"}
-    assert compute_placements(3, failed_over, ALL, ALL, excess_stages=excess_stages) == initial
+    placements = compute_placements(3, failed_over, ALL, ALL, excess_stages=excess_stages)
+    assert placements == (failed_over[0], initial[1], failed_over[2])
+
+
+def test_full_disk_of_a_backup_moves_only_its_copy():
+    holders = [(2, 1), (1, 2), (0, 1)]
+    current = tuple(Placement(ALL[owner], ALL[backup]) for owner, backup in holders)
+    excess_stages = {("verifier-1", 2): "needs more disk space"}
+    *others, moved = compute_placements(3, current, ALL, ALL, excess_stages=excess_stages)
+    assert tuple(others) == current[:2]
+    assert moved.owner == "verifier-0" and moved.backup != "verifier-1"
 
 
 def test_backup_is_on_another_machine():

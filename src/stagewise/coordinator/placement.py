@@ -83,7 +83,7 @@ def place_stages(
     default_owners = [names[index % len(names)] for index in range(len(footprints))]
     previous = current or [Placement(default_owner, None) for default_owner in default_owners]
     returned = _Planner(previous, footprints, cluster, returns=True).create_plan(default_owners)
-    if uses_full_disks or cluster.excess_stages or returned.placements == tuple(current):
+    if uses_full_disks or returned.placements == tuple(current):
         return returned
     retained = _Planner(previous, footprints, cluster, returns=False).create_plan(default_owners)
     # On a tie, `min` returns the first.
