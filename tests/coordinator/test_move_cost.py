@@ -6,6 +6,7 @@ import math
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from stagewise.coordinator import health
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
@@ -33,6 +34,7 @@ class ScriptedRun:
         self.silent_names, self.killed_names = set(), set()
         self.link_failure_time = math.inf
         self.fault_time = None
+        self.awaited_stages = range(3)
 
     @property
     def now(self):
@@ -56,7 +58,7 @@ class ScriptedRun:
 
     async def advance_time(self, seconds):
         for _ in range(round(seconds / POLL_SECONDS)):
-            self.monitor.record_progress(self.state, range(3))
+            self.monitor.record_progress(self.state, self.awaited_stages)
             await asyncio.sleep(POLL_SECONDS)
             if self.fault_time is None and self.monitor.get_healthy() != NAMES:
                 self.fault_time = self.now
@@ -198,3 +200,18 @@ async def test_stages_return_later_after_each_failure_in_a_row():
             await interrupt_run(run, [TARGET], 3)
             delays.append(await measure_stable_delay(run, TARGET))
         assert delays == pytest.approx([6, 6 * STEP_SECONDS, 12 * STEP_SECONDS], abs=1.5)
+
+
+@pytest.mark.parametrize(("awaited_stage", "is_slow"), [(1, True), (2, False)])
+@use_virtual_time
+async def test_low_rate_shows_a_slow_link_only_while_the_run_waits_for_it(awaited_stage, is_slow):
+    def measure_with_delayed_probes(name, seconds):
+        performance, traffic = measure_period(name, seconds), TrafficSample(0.01, 0.01)
+        delays = {peer: float(name == TARGET) for peer in NAMES[:3] if peer != name}
+        return replace(performance, sent=traffic, received=traffic, delayed_probe_fractions=delays)
+
+    async with start_run() as run:
+        measure_period, run._measure_period = run._measure_period, measure_with_delayed_probes
+        run.awaited_stages = [awaited_stage]
+        await run.advance_time(2.5 * STEP_SECONDS)
+        assert ("its link had 1%" in (run.monitor.find_warning(TARGET) or "")) == is_slow

@@ -1,6 +1,7 @@
 """The status names the present cause. All times are virtual."""
 
 from stagewise.coordinator.attempt import Attempt
+from stagewise.coordinator.stage_caller import AttemptRefusedError
 from stagewise.testing.harness import cluster
 from stagewise.transport.invitation import create_invitation
 from tests.testing import harness_runs
@@ -36,3 +37,18 @@ def test_restarted_verifier_is_not_reported_as_unreachable(monkeypatch):
         run_for_seconds(harness, 15)
         assert harness.get_status().stages[1].live_worker_count == 3
         assert not any("unreachable" in stall.cause for stall in harness.get_status().stalls)
+
+
+def test_overdue_attempt_replaces_the_cause_of_the_last_refusal(monkeypatch):
+    async def refuse_once(*_):
+        monkeypatch.setattr(Attempt, "_commit_step", wait_forever)
+        raise AttemptRefusedError(1, "an earlier cause")
+
+    with create_harness(3) as harness:
+        harness.run_steps(4)
+        monkeypatch.setattr(Attempt, "_commit_step", refuse_once)
+        run_for_seconds(harness, 5)
+        assert [stall.cause for stall in harness.get_status().stalls] == ["an earlier cause"]
+        run_for_seconds(harness, 20)
+        (stall,) = harness.get_status().stalls
+        assert stall.cause.startswith("the oldest attempt has been open")

@@ -61,6 +61,8 @@ class _VerifierHealth:
     """The time for which the verifier has reported a ledger that is not current."""
     lag_seconds: float = 0.0
     """The time for which its ledger has been behind the leader's without growing."""
+    idle_seconds: float = 0.0
+    """Since the oldest attempt last waited for a stage that the verifier holds."""
     healthy_seconds: float = 0.0
     unhealthy_seconds: float = 0.0
     failure: str | None = None
@@ -141,6 +143,11 @@ class HealthMonitor:
         """Call it every `POLL_SECONDS`, with the stages for which the oldest attempt waits."""
         self._placements, self._step_count = state.placements, state.committed_step_count
         self._step_seconds = estimate_step_seconds(state.recent_steps)
+        awaited_names = {name for key in awaited_stages for name in state.placements[key].holders}
+        for name, health in self._verifiers.items():
+            health.idle_seconds = (
+                0.0 if name in awaited_names else health.idle_seconds + POLL_SECONDS
+            )
         stages = (item for report in self.get_reports() for item in report.stages.items())
         self._lost_time.advance_time(
             POLL_SECONDS,
@@ -322,7 +329,10 @@ class HealthMonitor:
             for name, health in self._verifiers.items()
             if health.report and health.report.performance and not self._find_machine_fault(name)
         }
-        self._slowness.update(performances, self._placements)
+        period_seconds = max(self._failover_seconds, self._step_seconds or math.inf)
+        items = self._verifiers.items()
+        idle_names = [name for name, health in items if health.idle_seconds > period_seconds]
+        self._slowness.update(performances, self._placements, idle_names)
         recent = {
             name: report.recent_performance
             for name, health in self._verifiers.items()

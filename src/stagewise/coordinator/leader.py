@@ -135,7 +135,7 @@ class Leader:
         return "starting" if state.attempt_count == 0 else "stalled"
 
     def find_stalls(self) -> list[Stall]:
-        """Return why no step commits. A refusal counts until the next commit."""
+        """Return why no step commits. A refusal counts until a commit or an overdue attempt."""
         if (cause := self._ledger.stall_cause) is not None:
             # It comes first, because no stage can move or be served without the ledger.
             return [Stall(None, cause), *self._add_shortages(self._find_unready_stages())]
@@ -145,12 +145,16 @@ class Leader:
         if oldest and not self._refusal and now < oldest.start_time + allowed_seconds:
             return []
         stalls = self._add_shortages(self._find_unready_stages())
-        stall = (oldest.find_stall(self._list_stage_reports()) if oldest else None) or self._refusal
+        stall = oldest.find_stall(self._list_stage_reports()) if oldest else None
         max_seconds = (allowed_seconds or MAX_FIRST_STEP_SECONDS) + UNEXPLAINED_STALL_SECONDS
         # After a slowdown, overlapped attempts exceed `max_seconds` although steps commit.
         if oldest and now > max(oldest.start_time, self._attempt_end_time) + max_seconds:
-            stall = stall or oldest.describe_wait()
-        elif not oldest and now > self._attempt_end_time + UNEXPLAINED_STALL_SECONDS:
+            # The last refusal explains no wait, but a divergence determines the run's state.
+            has_diverged = self._refusal and self._refusal.cause.startswith(DIVERGENCE_PREFIX)
+            if not has_diverged and None in (self._refusal, oldest.refusal):
+                stall = stall or oldest.describe_wait()
+        stall = stall or self._refusal
+        if not oldest and now > self._attempt_end_time + UNEXPLAINED_STALL_SECONDS:
             stall = stall or self._find_lagging_owner(self._required_ledger_length)
         return stalls or ([stall] if stall else [])
 

@@ -80,11 +80,15 @@ class SlownessMonitor:
         """Of the last period, with the total weight of the consecutive slow periods."""
 
     def update(
-        self, performances: Mapping[str, Performance], placements: Sequence[Placement]
+        self,
+        performances: Mapping[str, Performance],
+        placements: Sequence[Placement],
+        idle_names: Collection[str] = (),
     ) -> None:
         """`performances` has the last period of each healthy verifier.
 
-        A very slow verifier also misses polls, so its findings outlast a gap.
+        A very slow verifier also misses polls, so its findings outlast a gap. The rates of
+        `idle_names` are low for lack of work, and do not measure their links.
         """
         names = [name for name, item in performances.items() if item != self._known.get(name)]
         self._performances = dict(performances)
@@ -92,7 +96,7 @@ class SlownessMonitor:
         for name in names:
             self._samples[name] = self._create_samples(name)
         for name in names:
-            slowness = self._compare_verifier(name, placements)
+            slowness = self._compare_verifier(name, placements, name in idle_names)
             if slowness is None:
                 self._findings.pop(name, None)
             else:
@@ -203,7 +207,9 @@ class SlownessMonitor:
                     (outgoing if name == sender else incoming).append(fraction)
         return max(0.0, min(outgoing, default=0.0), min(incoming, default=0.0))
 
-    def _compare_verifier(self, name: str, placements: Sequence[Placement]) -> Slowness | None:
+    def _compare_verifier(
+        self, name: str, placements: Sequence[Placement], is_idle: bool
+    ) -> Slowness | None:
         holders = {holder for placement in placements for holder in placement.holders}
         owners = {placement.owner for placement in placements}
         others = ((owners - {name}) or (holders - {name})) & self._performances.keys()
@@ -212,6 +218,7 @@ class SlownessMonitor:
         findings = (
             _compare_samples(name, key, own, [self._samples[other][key] for other in others])
             for key, own in self._samples[name].items()
+            if not (is_idle and key == "link")
         )
         # Pauses and a slow processor also delay the later resources, and the first wins a tie.
         return max(filter(None, findings), key=lambda slowness: slowness.weight, default=None)
