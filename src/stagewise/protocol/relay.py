@@ -39,6 +39,10 @@ class FindOwner(Message, frozen=True):
     stage_index: int
 
 
+class CheckOwner(Message, frozen=True):
+    """A notification that the verifier follows no leader, so the relay sends `FindOwner`."""
+
+
 class RelayAdmission(Message, frozen=True):
     """The reply to `JoinRelay`. Unless `owner` is the replying verifier, the relay dials it."""
 

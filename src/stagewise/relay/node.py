@@ -73,7 +73,7 @@ class _Relay:
                 return admission.owner
             logger.info("serving stage %d for %s", self._identity.stage_index, verifier)
             self._logged_errors.clear()
-            watching = asyncio.create_task(self._watch_owner(admission, connection))
+            watching = asyncio.create_task(self._watch_owner(admission, connection, self._session))
             connection.closed.add_done_callback(lambda _: watching.cancel())
             await self._session.run(MAX_SILENCE_RATIO * admission.timeout_seconds)
             logger.info("the connection to %s closed: %s", verifier, connection.close_reason)
@@ -89,13 +89,16 @@ class _Relay:
             self._session = None
         return None
 
-    async def _watch_owner(self, admission: RelayAdmission, connection: Connection) -> str | None:
-        """While the verifier is silent, ask the others for a new owner, and return it."""
+    async def _watch_owner(
+        self, admission: RelayAdmission, connection: Connection, session: RelaySession
+    ) -> str | None:
+        """While the verifier is silent or leaderless, ask the others, and return a new owner."""
         others = [name for name in admission.verifiers if name != admission.owner]
         while others:
             byte_count = connection.received_byte_count
             await asyncio.sleep(admission.timeout_seconds / 4)
-            if connection.received_byte_count == byte_count:
+            if session.is_owner_check_due or connection.received_byte_count == byte_count:
+                session.is_owner_check_due = False
                 with contextlib.suppress(ConnectionError, TimeoutError, RequestError):
                     async with asyncio.timeout(admission.timeout_seconds / 2):
                         owner = await self._find_owner(self._host.random.choice(others))

@@ -16,6 +16,7 @@ from stagewise.protocol.records import AttemptId
 from stagewise.protocol.relay import (
     BeginAttempt,
     CallWorker,
+    CheckOwner,
     EndAttempt,
     ExpectWorker,
     FetchPayload,
@@ -57,6 +58,7 @@ class RelaySession:
         connection: Connection,
         timeout_seconds: float,
     ) -> None:
+        self.is_owner_check_due = False
         self._host = host
         self._name = name
         self._identity = identity
@@ -127,6 +129,8 @@ class RelaySession:
                 self._expected[message.token] = message
             case CloseChannel():
                 self._close_channel(message.token)
+            case CheckOwner():
+                self.is_owner_check_due = True
             case _:
                 refuse_message(message)
         return None

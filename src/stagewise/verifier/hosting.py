@@ -149,7 +149,7 @@ class HostedStage:
     def create_report(self, activity: str) -> StageReport:
         if self.stage is None:
             return StageReport(self._load_status, [])
-        self.stage.workers.run_activity = activity
+        self.stage.workers.record_poll(activity)
         report = self.stage.create_report(self._ledger)
         if self._ledger.stages[self._layout.stage_index] is None:
             links, cause = self.stage.workers.pool.links.values(), INITIAL_SNAPSHOT_CAUSE

@@ -21,6 +21,7 @@ from stagewise.protocol.worker import (
     ShareLimit,
     sanitize_label,
 )
+from stagewise.relay.node import MAX_SILENCE_RATIO
 from stagewise.training.replica_rebuild import ReplicaState
 from stagewise.training.state import StageState
 from stagewise.transport.connection import Connection
@@ -36,8 +37,6 @@ from stagewise.verifier.scheduling.worker_status import describe_worker
 
 # Workers take two seconds of silence as a sign that their verifier may have been replaced.
 PROGRESS_SECONDS = 0.7
-# After this many such intervals without a leader, the relays look for a new owner of the stage.
-MAX_LEADERLESS_COUNT = 4
 # After a start, a takeover or a refusal, the stage waits this long for most of its workers.
 SETTLE_SECONDS = 1.5
 SETTLED_FRACTION = 0.75
@@ -71,7 +70,9 @@ class StageWorkers:
         self.maintenance = WorkerMaintenance(
             self.pool, self.feed, self.probes, codecs.hand_off_size
         )
-        self.run_activity = ""
+        self._run_activity = ""
+        self._isolated_seconds = 0.0
+        """Without a leader's poll or ledger request, counted in `PROGRESS_SECONDS`."""
         self._version = state.version
         self.accepted_counts: Mapping[int, int] = {}
         self.audited_counts: Mapping[int, int] = {}
@@ -147,6 +148,9 @@ class StageWorkers:
         self.probes.start_due_probes()
         self.maintenance.update_workers()
 
+    def record_poll(self, run_activity: str) -> None:
+        self._run_activity, self._isolated_seconds = run_activity, 0.0
+
     def allow_settling(self) -> None:
         """Give the workers a moment to reconnect, or to finish the tasks of a refused attempt."""
         self._settle_time = asyncio.get_running_loop().time() + SETTLE_SECONDS
@@ -206,15 +210,27 @@ class StageWorkers:
         """A worker is not told whether its tasks are admitted work."""
         if self.feed.replica_hash not in link.replica_hashes:
             return "downloading the weights"
-        return self.run_activity or TRAINING_ACTIVITY
+        return self._run_activity or TRAINING_ACTIVITY
+
+    def _redirect_relays(self) -> None:
+        """The stage may have moved, or the verifier is only busy. A disconnection ends attempts.
+
+        No owner check shows a successor with the same name, but the polls go to that successor.
+        """
+        self._isolated_seconds += PROGRESS_SECONDS
+        if self._isolated_seconds > MAX_SILENCE_RATIO * self._config.cluster.failover_seconds:
+            self.relays.disconnect_relays(NO_LEADER_ACTIVITY)
+        else:
+            self.relays.request_owner_check()
 
     async def _send_progress(self, has_leader: Callable[[], bool]) -> None:
-        detector, leaderless_count = self.pool.detector, 0
+        detector = self.pool.detector
         while True:
             await asyncio.sleep(PROGRESS_SECONDS)
-            leaderless_count = 0 if has_leader() else leaderless_count + 1
-            if leaderless_count > MAX_LEADERLESS_COUNT:
-                self.relays.disconnect_relays(NO_LEADER_ACTIVITY)
+            if has_leader():
+                self._isolated_seconds = 0.0
+            else:
+                self._redirect_relays()
             for link in list(self.pool.links.values()):
                 accepted_count = self.accepted_counts.get(link.worker_id, 0)
                 audited_count = self.audited_counts.get(link.worker_id, 0)

@@ -13,6 +13,7 @@ from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.relay import (
     BeginAttempt,
+    CheckOwner,
     DeltaId,
     EndAttempt,
     FetchDelta,
@@ -127,6 +128,10 @@ class StageRelays:
         if (payloads := self._attempts.get(request.attempt)) is None:
             raise RelayError("the attempt has ended")
         return PayloadContent(await payloads.fetch_content(request.reference))
+
+    def request_owner_check(self) -> None:
+        for relay in self._relays.values():
+            relay.connection.notify(CheckOwner())
 
     def disconnect_relays(self, reason: str) -> None:
         for relay in self._relays.values():
