@@ -204,3 +204,20 @@ async def test_verifier_that_keeps_rebooting_ends_the_open_attempts_once(ending,
     await cluster.wait_until(lambda: leader.state.epoch > first_epoch + 1)
     cluster.start()
     await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_two_verifiers_that_reboot_in_turn_end_the_open_attempts_once_each():
+    cluster = await start_located_cluster("abcde", "f")
+    leader = cluster.nodes["coordinator-0"]
+    leader.has_open_attempts, first_epoch = lambda: True, leader.state.epoch
+    for boot_id in "123":
+        for name, host in (("verifier-1", "b"), ("verifier-2", "c")):
+            cluster.crash_node(name)
+            cluster.locations[name] = NodeLocation((host + boot_id,), (host,), name)
+            cluster.start(name)
+            await asyncio.sleep(5)
+            await cluster.wait_for_appends()
+    assert leader.state.epoch == first_epoch + 2
+    leader.has_open_attempts = lambda: False
+    await cluster.check_convergence()

@@ -102,6 +102,7 @@ class Ledger:
         self._change_epoch = 0
         """The epoch that was ended for `_next_members`."""
         self._next_locations: dict[str, NodeLocation] = {}
+        self._move_times: dict[str, float] = {}
         self._genesis: Genesis | None = None
         self._reported_position: LedgerPosition | None = None
         self._is_loaded = False
@@ -284,6 +285,7 @@ class Ledger:
             self._witnesses,
             self._log,
             lambda: self.has_open_attempts(),
+            self._move_times,
         )
         data = self._data_version
         await self.append(

@@ -103,8 +103,12 @@ class Replicator:
         witnesses: Witnesses,
         local_log: TimedLog,
         has_open_attempts: Callable[[], bool],
+        move_times: dict[str, float],
     ) -> None:
-        """All `quorums` confirm the first record, and the last one confirms the others."""
+        """All `quorums` confirm the first record, and the last one confirms the others.
+
+        `move_times` has by verifier when an epoch last recorded its move, and is updated.
+        """
         self._loop = asyncio.get_running_loop()
         self.stopped: asyncio.Future[Exception] = self._loop.create_future()
         """Resolves to the cause."""
@@ -142,7 +146,8 @@ class Replicator:
             locations[removed] = election.locations[removed]
         self._locations = locations
         moved_names = [name for name in locations if has_moved(quorums, name, locations[name])]
-        self._moved_names, self._start_time = moved_names, self._loop.time()
+        move_times.update(dict.fromkeys(moved_names, self._loop.time()))
+        self._move_times = move_times
         self._followers = [
             _Follower(
                 mirror_name,
@@ -520,11 +525,11 @@ class Replicator:
 
     def _postpone_move(self, follower: _Follower, result: AppendResult) -> bool:
         """Ignore a verifier that keeps rebooting, because each epoch ends the open attempts."""
-        has_moved_again = follower.name in self._moved_names and result.location not in (
-            None,
-            self._locations[follower.name],
-        )
-        if not has_moved_again or self._loop.time() > self._start_time + MAX_POSTPONEMENT_SECONDS:
+        end_time = self._move_times.get(follower.name, -math.inf) + MAX_POSTPONEMENT_SECONDS
+        if (
+            result.location in (None, self._locations[follower.name])
+            or self._loop.time() > end_time
+        ):
             return False
         follower.error = "it has rebooted or moved again"
         return self._has_open_attempts() and self.get_stall_cause() is None
