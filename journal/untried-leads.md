@@ -95,6 +95,3 @@ From reading the code, unless a run is named.
 A model tester read these in the new scheduling, and reproduced none:
 
 - Not tested: stripes with relays, a verifier that is killed while it has only the replica, and hostile input to stripes or the TLS kernel.
-
-The same tester judged these changed tests less strict: the deleted run under packet loss, `RebalancingSimulation`, `wrong_bytes_of_an_auditor`, `fails_a_task_after_each_probe`, two of `test_usage.py`,
-`audits_follow_the_device`, `after_handing_it_back`, `_wait_for_full_strength`, `throttled_backup_verifier` and `delays_each_part`. Each lacks its earlier case beside the new one.

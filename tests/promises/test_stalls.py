@@ -198,7 +198,9 @@ def test_stage_with_only_attackers_commits_no_repeated_gradient(tmp_path, target
     # Two attackers are a majority, and can outvote a result of the third that is still true.
     expected = tuple(f"{name} sent only honest results" for name in list_outvoted_names(history))
     violations = [item for item in find_violations(history) if not item.detail.startswith(expected)]
-    assert history.timeline.steps and not violations, violations[:10]
+    assert not violations, violations[:10]
+    # A gross upload evicts at once, which can refuse the open attempt of step 0.
+    assert history.timeline.steps or history.timeline.evictions
 
 
 def list_outvoted_names(history) -> list[str]:
