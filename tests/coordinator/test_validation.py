@@ -10,6 +10,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import Validation
 from stagewise.protocol.trusted import ReduceReport
 from tests.cluster import create_config, invoke_command, start_cluster
+from tests.testing.harness_runs import create_harness
 
 SAMPLE_COUNT = 12
 OVERRIDES = [
@@ -42,6 +43,15 @@ def test_memory_limit_shortens_the_measurement():
 def test_run_without_held_out_data_has_no_validation():
     assert count_held_out_samples(create_config(OVERRIDES), 2) == SAMPLE_COUNT
     assert count_held_out_samples(create_config([*OVERRIDES, "data.validation_fraction=0"]), 2) == 0
+
+
+def test_small_held_out_part_reports_its_own_sample_count():
+    overrides = ["training.validation_interval_steps=2", "data.validation_fraction=0.00002"]
+    with create_harness("local.workers_per_stage=3", *overrides) as harness:
+        harness.run_steps(6)
+        counts = {item.sample_count for item in harness.get_status().validations}
+        expected_count = Sampler(harness.config).count_validation_samples(32)
+    assert counts == {expected_count} and expected_count < 32
 
 
 def test_held_out_loss_matches_evaluate_and_omits_corrupt_results(tmp_path, tmp_path_factory):

@@ -62,7 +62,7 @@ FREE_REFUSAL_COUNT = 20
 MAX_REFUSAL_DELAY_SECONDS = 2.0
 # Of the even spacing of attempts. Below 1, so that the spacing itself never sets the pace.
 MIN_SPACING_FRACTION = 0.8
-FAILOVER_CAUSE = "no step has committed since the restart or replacement of a verifier"
+FAILOVER_CAUSE = "a failed verifier is back or replaced, and no step has committed since"
 # An attempt that is overdue by this much is a stall, even if no rule knows the cause.
 UNEXPLAINED_STALL_SECONDS = 10.0
 MAX_FIRST_STEP_SECONDS = 120.0
@@ -268,8 +268,8 @@ class Leader:
             self._sampler.follow_periods(state.data_periods)
             uplink = compute_typical_uplink(self._list_stage_reports())
             plan = self._window.plan_attempt(state, self._config, uplink)
-            if not self._sampler.has_held_out_samples:
-                plan = plan._replace(held_out_count=0)
+            held_out_count = self._sampler.count_validation_samples(plan.held_out_count)
+            plan = plan._replace(held_out_count=held_out_count)
             context = (self._host, self._config, self._ledger, self._peers, self._health)
             self._window.open_attempt(Attempt(*context, self.strikes, self._sampler, plan), group)
             if (depth := compute_depth(training, plan.id.step)) > 1:
