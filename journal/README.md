@@ -435,6 +435,8 @@ Up to release 0.5.0:
 - [An outage of the workers gave every relay a backoff](outage-of-workers-gave-relays-a-backoff.md)
 - [A new owner could send unverified deltas](unverified-deltas-after-a-failover.md)
 - [The status named the initial copy while the workers downloaded](status-blamed-the-initial-copy.md)
+- [A busy verifier dropped its relays](busy-verifier-dropped-its-relays.md)
+- [One backup's full disk moved unrelated owners](full-backup-moved-other-owners.md)
 - [A brief slowness moved a stage](brief-slowness-moved-a-stage.md)
 - [A stalled verifier overestimated its workers' uplinks](stalled-verifier-overestimated-uplinks.md)
 - [A verifier in a crash loop could end every step](crash-loop-ended-every-step.md)
@@ -587,6 +589,7 @@ Superseded by [Hash audits](hash-audits.md):
 
 ## Commands, settings and deployment
 
+- [An unused `STAGEWISE_RUN_DIR` failed a command](run-directory-variable-overrode-the-argument.md)
 - [The client stored invalid batches, and recorded valid ones repeatedly](client-invitations.md)
 - [A waiting `configure` undid an `init`](configure-undid-init.md)
 - [A copy of an abandoned phase could be started](copy-of-an-abandoned-phase-started.md)
@@ -648,6 +651,7 @@ Up to release 0.5.0:
 
 ## Monitoring
 
+- [The status misled during stalls](status-misled-during-stalls.md)
 - [The time after a run's last step counted as a step time](finished-time-counted-as-a-step.md)
 - [`status` named a past cause, and omitted what it did not depend on](status-named-past-causes.md)
 - [The dashboard kept a replaced leader's status, and mislabelled its charts](dashboard-kept-wrong-figures.md)

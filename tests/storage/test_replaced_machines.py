@@ -206,18 +206,40 @@ async def test_verifier_that_keeps_rebooting_ends_the_open_attempts_once(ending,
     await cluster.check_convergence()
 
 
+async def reboot_verifier(cluster, index, boot_id):
+    name, host = cluster.verifiers[index], "abcde"[index]
+    cluster.crash_node(name)
+    cluster.locations[name] = NodeLocation((host + boot_id,), (host,), name)
+    cluster.start(name)
+    await asyncio.sleep(5)
+    await cluster.wait_for_appends()
+
+
 @use_virtual_time
 async def test_two_verifiers_that_reboot_in_turn_end_the_open_attempts_once_each():
     cluster = await start_located_cluster("abcde", "f")
     leader = cluster.nodes["coordinator-0"]
     leader.has_open_attempts, first_epoch = lambda: True, leader.state.epoch
     for boot_id in "123":
-        for name, host in (("verifier-1", "b"), ("verifier-2", "c")):
-            cluster.crash_node(name)
-            cluster.locations[name] = NodeLocation((host + boot_id,), (host,), name)
-            cluster.start(name)
-            await asyncio.sleep(5)
-            await cluster.wait_for_appends()
+        for index in (1, 2):
+            await reboot_verifier(cluster, index, boot_id)
     assert leader.state.epoch == first_epoch + 2
     leader.has_open_attempts = lambda: False
     await cluster.check_convergence()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no epoch has recorded the reboot")
+@use_virtual_time
+async def test_standby_is_elected_after_a_postponed_reboot_and_the_loss_of_a_machine():
+    cluster = VirtualCluster(3, coordinator_count=2)
+    locate_nodes(cluster, "abc", "ca")
+    cluster.start()
+    await cluster.check_convergence()
+    leader, standby = (cluster.nodes[name] for name in cluster.coordinators)
+    leader.has_open_attempts = lambda: True
+    for boot_id in "12":
+        await reboot_verifier(cluster, 1, boot_id)
+    for name in ("coordinator-0", "verifier-2"):
+        cluster.crash_node(name)
+    await asyncio.sleep(30)
+    assert standby.has_lease()
