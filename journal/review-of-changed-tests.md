@@ -10,7 +10,7 @@ Four failed, and each of those asserted a behaviour that was removed on purpose.
 | A whole run under packet loss | Deleted, because the harness has no stripes | Restored with the production stripes, at real rates: 85 Mbit/s, 85 ms and 6 Mbit/s a connection. A step takes 0.76 s without loss, 5.5 s on one connection and 1.1 s with stripes |
 | `RebalancingSimulation` | Seven seeds pass. Seed 7 stalls with 3 of 10 members | [On purpose](shrunken-donor-was-a-quorum.md). It gets a newcomer only after a stall with that cause and under 7 workers |
 | Three tests that expect a stall | They asserted the quorum that two colluders exploited | On purpose. One lost refusal is back, as `newcomer_and_two_workers_that_move_in` |
-| `wrong_bytes_of_an_auditor` | Fails: auditors now also supply parts in other attempts, so 8 of 10 get two strikes | Restored, with exactly one strike for each attempt with wrong bytes |
+| `wrong_bytes_of_an_auditor` | Fails: auditors now also supply parts in other attempts, so 8 of 10 get two strikes | Restored: each attempt blames as many workers as have sent wrong bytes in it. A strike for each was a wrong guess, since one strike covers the open attempts |
 | `fails_a_task_after_each_probe` | Passes | The earlier attacker also runs wherever it would send other messages: one seed of 12 |
 | Two of `test_usage.py` | They had come to check a sum | They check the verifier's part and the workers' part separately |
 | `audits_follow_the_device` | Fails: audits leave at once if no hand-off would wait | On purpose. Both cases are asserted |

@@ -1,12 +1,13 @@
 """A lost contributor's share is completed without a further upload. All times are virtual."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 import pytest
 
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import Backward, FetchUpload, Upload, WeightGradient
 from stagewise.transport.link import LinkProfile
+from stagewise.verifier.scheduling.strikes import StageStrikes
 from stagewise.worker.engine import Engine
 from stagewise.worker.uploads import AuditedUploads
 from tests.verifier.test_scheduling import create_harness
@@ -76,20 +77,26 @@ def test_p1_wrong_bytes_of_an_auditor_give_it_a_strike_and_are_not_used(monkeypa
     assert len(senders) >= 2 and strike_counts == {1: len(senders)}
 
 
-def test_p1_wrong_bytes_of_an_auditor_give_it_a_strike_in_each_attempt(monkeypatch):
-    """Auditors also supply parts of the uploads of workers that have not failed."""
+def test_p1_wrong_bytes_of_an_auditor_are_reported_in_each_attempt(monkeypatch):
+    """Auditors also supply parts of other uploads. One strike can cover several attempts."""
 
     def send_zeros(uploads, request, checks_digest):
         if size := len(fetch_upload(uploads, request, False).payload):
-            attempts_by_sender[uploads].add(request.attempt.number)
+            senders[request.attempt.number].add(uploads)
         return WeightGradient(memoryview(bytes(size)))
 
-    fetch_upload, attempts_by_sender = AuditedUploads.fetch_upload, defaultdict(set)
+    def record_strike(strikes, worker_id, origin, *arguments):
+        blamed_ids[origin.attempt.number].add(worker_id)
+        add_strike(strikes, worker_id, origin, *arguments)
+
+    fetch_upload, senders = AuditedUploads.fetch_upload, defaultdict(set)
+    add_strike, blamed_ids = StageStrikes.add_strike, defaultdict(set)
     monkeypatch.setattr(AuditedUploads, "fetch_upload", send_zeros)
+    monkeypatch.setattr(StageStrikes, "add_strike", record_strike)
     requests, strike_counts = run_with_failure(monkeypatch, is_fetch)
     assert count_uploaded_microbatches(requests) > 24
-    expected = Counter(i + 1 for item in attempts_by_sender.values() for i in range(len(item)))
-    assert len(attempts_by_sender) >= 2 and strike_counts == expected
+    assert all(len(blamed_ids[number]) == len(senders[number]) for number in senders | blamed_ids)
+    assert strike_counts[1] == len(set().union(*senders.values())) >= 2
 
 
 @pytest.mark.parametrize("finished_count", [1, 2])
