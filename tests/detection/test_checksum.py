@@ -11,6 +11,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.detection.uploads.magnitude import measure_upload
 from stagewise.model.initialization import create_initial_weights
+from stagewise.model.layout import create_layout
 from stagewise.model.parameters import EMBEDDING_NAME, Role
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
@@ -190,3 +191,16 @@ def test_noise_model_holds_for_very_unequal_gains(hidden_size):
             assert not (flag and flag.is_violation)
             assert batch.evaluate_upload(gradient, SHARE_SIZE, "int8", seed) is None
         assert batch.evaluate_upload(2 * gradient, SHARE_SIZE, "int8").is_violation
+
+
+@pytest.mark.parametrize("factor", [0, 0.001])
+def test_p9_true_gradient_of_a_stage_near_the_identity_is_no_violation(factor):
+    config = RunConfig(model=MODEL)
+    pipeline, layout = Pipeline(config), create_layout(MODEL, 1)
+    for name, tensor in layout.split(pipeline._states[1].replica).items():
+        if layout.parameters[name].role is Role.OUTPUT_PROJECTION:
+            tensor *= factor
+    for start in range(12):
+        batch = pipeline.run_batch(Sampler(config).get_samples([start]))[1]
+        flag = batch.evaluate_upload(batch.compute_gradient([0]), 1, "int2", start)
+        assert not (flag and flag.is_violation), flag

@@ -95,6 +95,9 @@ def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
 class UploadChecksum:
     """Checks the uploads of one attempt. Instances are immutable and thread-safe."""
 
+    _float_type: type[np.floating] = np.float32
+    """Of the sums over tokens and over rows."""
+
     def __init__(self, codecs: StageCodecs, replica: FlatWeights, seed: int) -> None:
         """`seed` selects the channels. A worker that knows it can forge the others."""
         self._codecs, self._layout = codecs, codecs.layout
@@ -155,7 +158,7 @@ class UploadChecksum:
         decoder: GradientDecoder,
         codec_error: float,
     ) -> SlopeFit:
-        """Return the whitened regression. It is NaN if a side is not finite, or has no signal."""
+        """Return the whitened regression. Its slope is not finite if a side is not, or is noise."""
         hand_offs, dither = self._sum_hand_offs(inputs, outputs, output_gradients, input_gradients)
         upload, noises, is_usable = self._sum_upload(decoder)
         matrices = np.array([*hand_offs, dither, upload, *(item.covariance for item in noises)])
@@ -181,7 +184,9 @@ class UploadChecksum:
         # The dither's energy is known, so it need not lower the slope. It still adds to the error.
         energy = np.maximum(np.vdot(expected, expected) - dither_energy, 0)
         slope = np.vdot(expected, actual) / energy
-        noise_ratio = np.square(actual - slope * expected).mean()
+        # Near an `energy` of 0, the correction for the dither would make the residual unbounded.
+        low, high = sorted([np.vdot(expected, actual) / np.vdot(expected, expected), 1])
+        noise_ratio = np.square(actual - np.clip(slope, low, high) * expected).mean()
         return SlopeFit(
             float(slope),
             # If one block dominates the gradient, its noise changes the slope, not the residual.
@@ -269,6 +274,7 @@ class UploadChecksum:
         size, channels = self._block_size, self._channels
         first, stop = channels.start // size * size, -(-channels.stop // size) * size
         values = decoder.decode_columns(start, shape, slice(first, stop))
+        values = values.astype(self._float_type, copy=False)
         if stop > shape[1]:
             values = np.pad(values, ((0, 0), (0, stop - shape[1])), "wrap")
         columns = np.arange(channels.start, channels.stop) - first
@@ -289,13 +295,14 @@ class UploadChecksum:
         offset = start % alignment
         values = np.zeros(math.ceil((offset + size) / alignment) * alignment, np.float32)
         decoder.decode_range(start - offset, values[: decoder.value_count - start + offset])
+        values = values.astype(self._float_type, copy=False)
         energies = self._measure_block_energies(values).repeat(self._block_size)
         return tuple(item[offset : offset + size].reshape(-1, width) for item in (values, energies))
 
     def _decode_hand_offs(self, payloads: Sequence[bytes]) -> np.ndarray:
         """Return the selected channels of all tokens, as [tokens, channels]."""
         values = decode_channels(self._codecs.hand_off, payloads, self._channels)
-        return values.reshape(-1, self._channel_count)
+        return values.reshape(-1, self._channel_count).astype(self._float_type, copy=False)
 
 
 def _diagonalize_noise(
