@@ -120,6 +120,7 @@ Release 0.6.0:
 Up to release 0.5.0:
 
 - [When a baseline no longer holds](baseline-validity.md)
+- [A stage near the identity stalled an honest run](stage-near-the-identity.md)
 - [Bounding what passes the checksum](bounded-influence.md)
 - [The checksum under quantization](checksum-under-quantization.md)
 - [A stage with a sole contributor misreported divergences](divergence-with-a-sole-contributor.md)
@@ -155,6 +156,8 @@ Superseded by [Hash audits](hash-audits.md):
 - [One flipped bit in an operand evicted an honest worker](flipped-bit-in-an-operand.md)
 - [A fault of several words in a gross hand-off evicted an honest worker](gross-results-are-compared-with-true-ones.md)
 - [A gross upload evicts without a vote](gross-uploads-are-withheld.md)
+- [Worker and verifier could disagree on a gross upload](upload-test-differed-between-machines.md)
+- [An attacker gets no strike while a stage is diverged (not fixed)](no-strikes-during-a-divergence.md)
 - [Late and false evictions that remain](strikes-with-an-honest-twin.md)
 - [Three gaps around the last stage's early backward passes](early-backward-passes-and-rerouting.md)
 - [A worker got the full weights as often as it claimed to have lost them](repeated-downloads.md)

@@ -22,6 +22,8 @@ A withheld upload that they outvote gives an ordinary strike. A gross upload tha
 - An incomplete upload evicts if it has the digest of zeros.
 - Withholding delays the transfer until the vote has ended. If the bytes then turn out not to be gross, the worker gets a failure.
 
+A review found [five ways](upload-test-differed-between-machines.md) in which the two tests could still differ.
+
 **Cost.** A request grows by 34 bytes. The worker hashes the public channels and its share's hand-offs for each upload, and the verifier hashes those channels once in each attempt; see the [measurements](gross-results-are-compared-with-true-ones.md#measurements).
 A gross upload is repeated on the usual back end, and no longer on the reference back end, which took 7 times as long. The test is now a part of the protocol: a change of it needs a new `PROTOCOL_VERSION`.
 

@@ -10,5 +10,6 @@ It does not wait while the stage needs the worker, because no attempt would end 
 **Cost.** An honest worker that loses its weights twice in 4 attempts, or three times in 36, is idle for the rest of that time.
 
 **Not changed.** A worker that reconnects without weights gets them at once, as does an honest one that restarts without a cache. The limit on sessions bounds that, and so does the download limiter in a large stage.
+A backoff that outlasts the connection would also keep a volunteer that restarts often idle for up to 512 attempts. `reconnects_without_weights` is expected to fail.
 
 **Test.** `repeated_old_weights_error`.

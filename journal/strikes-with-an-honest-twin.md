@@ -45,3 +45,15 @@ A rule that lets the two outvote the three evicts three honest workers in the tw
 ## What would help
 
 The last three need more than digests: a further worker, a trusted one, or a bisection of the disputed pass down to one operation that the verifier repeats. The design forbids the last.
+
+## Review
+
+A model reviewer, who wrote neither the arguments nor the self-check, compared each with `worker/engine.py`, `detection/gross/` and `detection/votes.py`, by reading.
+
+| Test | Verdict |
+|---|---|
+| `stops_after_two_strikes` | **Holds.** No self-check covers a bit that flips after it, so one small error must not evict, and any higher limit can be undercut. The test demands more than P4 does |
+| `undetected_fault_of_five_attempts` | **Holds, but understates the fault.** It need not give equal bits twice: one between the last check and the socket passes all four sources. "Faults that alter all data are noticed" is true only before the worker's test. After it, such a fault evicts at once (`fault_in_most_tokens`) |
+| `attacker_with_one_peer` | **Holds** while only these two workers can be asked. The view is symmetric, and both results pass the self-check. A worker lent by another stage would break the symmetry |
+| `consistent_hand_off_forger` | **Holds for this worker, but is no impossibility.** The worker does send a gross hand-off that the reference back end reproduces. If it withheld it, an attacker that does the same would send no tensor, which is how uploads meet P4. Only the cost, a vote inside the flow, rules that out |
+| `half_of_a_stage` | **Holds for hand-offs, which the test uses, but not for uploads.** The honest program withholds a gross upload, so three workers that send one have no twin. They stay only because a confirmed upload is not tested, which is a choice |

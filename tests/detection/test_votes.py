@@ -208,3 +208,10 @@ def test_p7_workers_with_two_strikes_outvote_nobody(strike_count, outvoted_ids):
     claim = Result(1, b"true", None, reviews=dict.fromkeys((2, 3), Review(b"forged", None)))
     vote = Auditors(mock.Mock(pool=pool)).create_vote(claim, 1, ())
     assert vote.decide_claim() == (False, outvoted_ids)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="violators blame nobody")
+def test_p4_noise_during_a_divergence_is_outvoted():
+    """The honest workers have reproduced a violation in an earlier attempt."""
+    vote = create_vote("abbb", 4, violator_ids={1, 2, 3}, is_violation=True)
+    assert vote.decide_claim().outvoted_ids == {0}

@@ -18,6 +18,8 @@ from stagewise.model.checked_channels import HAND_OFF_CHANNEL_COUNT
 from stagewise.protocol.worker import Backward, Forward, LinkSample, Tensors
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
+from stagewise.transport.link import LinkProfile
+from stagewise.verifier.audits import gross_results
 from stagewise.verifier.tasks import StageTasks
 from stagewise.worker.attempt import WorkerAttempt
 from stagewise.worker.engine import Engine
@@ -28,6 +30,7 @@ from tests.worker.test_gross_results import create_unreachable_limits
 FOUR_WORKERS = (
     *("local.workers_per_stage=4", "training.microbatch_count=16", "local.emulate_links=false"),
 )
+LATE_SECONDS = 8.0
 ONE_TRY = "reviewer=honest,max_strike_count=1"
 GROSS_RESULTS = [
     "noise,target=activation,stage=0",
@@ -174,6 +177,64 @@ def test_p9_gross_uploads_are_committed_and_one_error_in_them_gives_one_strike(m
         harness.cluster.list_workers(1)[0].start_attack(spec, {})
         harness.run_steps(5)
     assert (max(harness.totals.strike_counts), harness.totals.state.evictions) == (1, {})
+
+
+class LateUpload:
+    reviewer, tests_results = "honest", True
+
+    def corrupt_weight_gradient(self, gradients, context):
+        context.sleep(LATE_SECONDS)
+        return gradients
+
+
+def run_late_upload(attack, *overrides):
+    """Return the evictions. The links' delay keeps the number of steps small."""
+    with create_harness(*FOUR_WORKERS, "training.microbatch_count=8", *overrides) as harness:
+        for worker in harness.cluster.workers:
+            worker.link.profile = LinkProfile(1e9, 1e9, 0.2)
+        harness.run_steps(2)
+        spec = parse_attack_spec(f"{__name__}:{attack},stage=1")
+        harness.cluster.list_workers(1)[0].start_attack(spec, {})
+        end_time = harness.virtual_seconds + LATE_SECONDS + 5
+        harness.run_until(lambda: harness.virtual_seconds > end_time)
+    return harness.totals.state.evictions
+
+
+@pytest.mark.parametrize("changed_part", ["weights", "hand_offs"])
+def test_p9_memory_fault_of_a_trusted_node_evicts_no_late_worker(monkeypatch, changed_part):
+    examine_upload, examined = gross_results.examine_upload, []
+
+    def change_memory(tasks, upload, can_fetch=False):
+        examined.append(upload)
+        if changed_part == "weights":
+            weights = tasks.upload_test._checksum._weights.values()
+            next(item for item in weights if item.ndim > 1)[0, 0] *= 2.0**32
+        else:
+            work, codec = upload.share[0], tasks.codecs.hand_off
+            values = codec.decode([work.output_gradient])
+            values[0, 0] *= 2.0**16
+            [work.output_gradient] = codec.encode(values)
+        examine_upload(tasks, upload, can_fetch)
+
+    monkeypatch.setattr(gross_results, "examine_upload", change_memory)
+    assert run_late_upload("LateUpload") == {} and examined
+
+
+def test_p7_one_false_sample_does_not_evict_for_a_local_fault(monkeypatch):
+    """The other peers are too slow to answer."""
+    requests = []
+
+    async def fetch_false_sample(tasks, upload, offsets):
+        requests.append(upload)
+        return [bytes(len(offsets))]
+
+    monkeypatch.setattr(gross_results, "fetch_upload_samples", fetch_false_sample)
+    with create_harness(*FOUR_WORKERS, "training.microbatch_count=8") as harness:
+        harness.run_steps(2)
+        spec = parse_attack_spec(f"{__name__}:ChangedUploadWords,stage=1")
+        harness.cluster.list_workers(1)[0].start_attack(spec, {})
+        harness.run_steps(5)
+    assert requests and harness.totals.state.evictions == {}
 
 
 def test_upload_that_is_withheld_without_cause_gives_a_failure(monkeypatch):
@@ -385,3 +446,34 @@ def test_p4_incomplete_upload_of_noise_evicts(monkeypatch):
         [attack], *overrides, "scenario.attacker_links=fastest", start_step=3, attempt_limit=4
     )
     assert_final_strike(result)
+
+
+class ReplacedOutput:
+    """Replaces one payload by zeros, after the worker's test."""
+
+    reviewer, tests_results, sends_true_digests = "honest", True, True
+    has_failed = False
+
+    def edit_activation(self, payloads, context):
+        if self.has_failed:
+            return payloads
+        self.has_failed = True
+        return [bytes(len(payloads[0])), *payloads[1:]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forger sends the same bytes")
+def test_p9_one_fault_in_most_tokens_of_a_hand_off_does_not_evict():
+    attack = f"{__name__}:ReplacedOutput,stage=1"
+    result = run_attacks([attack], *FOUR_WORKERS, start_step=0, attempt_limit=2)
+    assert not result.attempts_to_evict
+
+
+RELAYS_RELEASE_HAND_OFFS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="relays release the hand-offs with their attempt"
+)
+
+
+@pytest.mark.parametrize("relay_count", [0, pytest.param(1, marks=RELAYS_RELEASE_HAND_OFFS)])
+def test_p4_gross_upload_after_its_attempt_evicts(relay_count):
+    attack = f"UndeliveredZeros,seconds={LATE_SECONDS}"
+    assert run_late_upload(attack, f"local.relays_per_stage={relay_count}")

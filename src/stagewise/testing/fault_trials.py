@@ -165,7 +165,9 @@ class FaultTrials:
             digests.append(compute_operand_digest(operands.labels[key], *hand_offs))
             for task_type in (Forward, Backward):
                 digests.append(compute_digest(results.get((share.attempt, task_type, key), b"")))
-        return replace(request, test_digest=test.compute_test_digest(digests))
+        return replace(
+            request, test_digest=test.compute_test_digest(digests, request.upload_format)
+        )
 
     def _add_limits(self, task_type: type[Forward] | type[Backward]) -> None:
         samples = FeatureSamples()

@@ -251,7 +251,7 @@ class StageTasks:
         stride = 0 if self.accepts_digests else link.timing.compute_slice_size(link.timing.uplink)
         size = min(stride, self.codecs.get_gradient_codec(upload_format.codec).payload_size)
         microbatches = [work.microbatch for work in share]
-        test_digest = self._compute_test_digest(share) if size else b""
+        test_digest = self._compute_test_digest(share, upload_format) if size else b""
         request = Upload(self.attempt, microbatches, upload_format, size, test_digest)
 
         def create_claim(reply: WeightGradient) -> UploadClaim | None:
@@ -261,7 +261,7 @@ class StageTasks:
                 return None
             claim = UploadClaim(link.worker_id, reply.digest, origin, share, upload_format)
             claim.payload, claim.flag = reply.payload, None if is_finite else NOT_FINITE_FLAG
-            claim.has_test_digest = bool(test_digest)
+            claim.test_digest = test_digest
             claim.is_withheld = size > 0 and not reply.payload
             return claim
 
@@ -283,11 +283,11 @@ class StageTasks:
             self._reject_malformed_reply(link, origin, describe_wrong_sizes(sizes, expected))
         return sizes == expected
 
-    def _compute_test_digest(self, share: Sequence[WorkItem]) -> bytes:
+    def _compute_test_digest(self, share: Sequence[WorkItem], upload_format: UploadFormat) -> bytes:
         """A probe has neither the weights nor, at this time, the results."""
         if self._is_probe or not (self.test_preparation is None or self.test_preparation.done()):
             return b""
-        return self.upload_test.compute_test_digest(list_share_digests(share))
+        return self.upload_test.compute_test_digest(list_share_digests(share), upload_format)
 
     def _prepare_sum(self, share: Sequence[WorkItem]) -> list[WorkItem]:
         """Return `share` in the order of its sum: if possible, that of the backward passes."""

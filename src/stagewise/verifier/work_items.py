@@ -80,8 +80,8 @@ class UploadClaim(Claim):
     """Only the first part, until an `UploadTransfer` has succeeded."""
     magnitude: float = 0.0
     """See `detection.uploads.magnitude`."""
-    has_test_digest: bool = False
-    """Whether the worker has had to test it with the verifier's weights and hand-offs."""
+    test_digest: bytes = b""
+    """That of its request. If it is empty, the worker's weights and hand-offs can be others."""
     is_withheld: bool = False
     """The worker has found it gross. Its bytes are requested only once it is confirmed."""
     on_equal_review: Callable[[WorkerLink], None] | None = None
@@ -171,7 +171,7 @@ def list_operand_digests(work_items: Sequence[WorkItem], *directions: Direction)
 
 
 def list_share_digests(share: Sequence[WorkItem]) -> list[bytes]:
-    """Return the argument of `UploadTest.compute_test_digest`."""
+    """Return the `share_digests` of `UploadTest.compute_test_digest`."""
     operand_digests = list_operand_digests(share, Direction.FORWARD, Direction.BACKWARD)
     return [
         digest

@@ -141,12 +141,6 @@ class WorkerAttempt:
         """Return the outputs and the input gradients."""
         return [self._outputs[key] for key in keys], [self._input_gradients[key] for key in keys]
 
-    def compute_share_digests(self, keys: Sequence[int]) -> Iterator[bytes]:
-        """Yield the argument of `UploadTest.compute_test_digest`."""
-        for key in keys:
-            yield self._hash_operands(key, has_backward=True)
-            yield from map(compute_digest, (self._outputs[key], self._input_gradients[key]))
-
     def _hash_operands(self, key: int, has_backward: bool) -> bytes:
         stage_input, labels = self._forward_operands[key]
         gradients = [self._output_gradients[key]] if has_backward else []

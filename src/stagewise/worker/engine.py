@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from stagewise import __version__
 from stagewise.config import CompressionConfig
 from stagewise.detection.gross.hand_offs import HandOffTest
-from stagewise.detection.gross.uploads import UploadTest
+from stagewise.detection.gross.uploads import UploadTest, hash_share
 from stagewise.exact.selection import describe_backend
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
@@ -302,7 +302,7 @@ class Engine:
         operands, results = attempt.get_operands(keys, has_backward=True), attempt.get_results(keys)
         if test.is_gross(operands, results, upload, request.upload_format):
             return True
-        test_digest = test.compute_test_digest(attempt.compute_share_digests(keys))
+        test_digest = test.compute_test_digest(hash_share(operands, results), request.upload_format)
         return request.test_digest not in (b"", test_digest)
 
     def _verify_results(

@@ -1,8 +1,9 @@
 """Tests whether an upload is gross, with the checksum on public channels."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
+import msgspec
 import numpy as np
 
 from stagewise.codecs.floats import FLOAT_TYPES
@@ -11,19 +12,31 @@ from stagewise.detection.gross.hand_offs import has_gradient
 from stagewise.detection.uploads.checksum import UploadChecksum, list_checkable_codecs
 from stagewise.model.passes import FlatWeights
 from stagewise.protocol.parts import Buffer
-from stagewise.protocol.worker import Operands, UploadFormat, compute_digest
+from stagewise.protocol.worker import Operands, UploadFormat, compute_digest, compute_operand_digest
 
 PUBLIC_SEED = 0
 MAX_SLOPE_DEVIATION, MAX_RELATIVE_RESIDUAL = 0.45, 0.7
+MAX_STANDARD_ERROR = 100.0
+"""A neighbour's operands can raise it until the fit depends on the machine, even in float64."""
+
+ShareResults = tuple[Sequence[bytes], Sequence[bytes]]
+"""The outputs and the input gradients that the worker of an upload has computed."""
 
 
 class _PublicChecksum(UploadChecksum):
+    _float_type = np.float64
+    """In float32, a neighbour's terms that cancel would make the fit depend on the machine."""
+
     def compute_weight_digests(self) -> list[bytes]:
         return [compute_digest(item.ravel("K").view("u1").data) for item in self._weights.values()]
 
-    def _decode_hand_offs(self, payloads: Sequence[bytes]) -> np.ndarray:
-        """In float32, a neighbour's terms that cancel would make the fit depend on the machine."""
-        return super()._decode_hand_offs(payloads).astype(np.float64)
+
+def hash_share(operands: Operands, results: ShareResults) -> Iterator[bytes]:
+    """Yield the `share_digests` of `UploadTest.compute_test_digest`."""
+    columns = operands.labels, operands.inputs, operands.output_gradients or [], *results
+    for labels, *payloads in zip(*columns, strict=True):
+        digests = list(map(compute_digest, payloads))
+        yield from (compute_operand_digest(labels, *digests[:2]), *digests[2:])
 
 
 class UploadTest:
@@ -36,26 +49,31 @@ class UploadTest:
             self._checksum = _PublicChecksum(codecs, weights, PUBLIC_SEED)
             self._weight_digests = self._checksum.compute_weight_digests()
 
-    def compute_test_digest(self, share_digests: Iterable[bytes]) -> bytes:
+    def compute_test_digest(
+        self, share_digests: Iterable[bytes], upload_format: UploadFormat
+    ) -> bytes:
         """Return the hash of all that `is_gross` reads, apart from the upload.
 
         `share_digests` has three for each microbatch: those of its operands, its output and its
         input gradient.
         """
-        return compute_digest(b"".join([*self._weight_digests, *share_digests]))
+        parts = *self._weight_digests, *share_digests, msgspec.msgpack.encode(upload_format)
+        return compute_digest(b"".join(parts))
+
+    def has_changed_weights(self) -> bool:
+        """Return whether the copied channels no longer have the digests of their creation."""
+        checksum = self._checksum
+        return checksum is not None and checksum.compute_weight_digests() != self._weight_digests
 
     def is_gross(
         self,
         operands: Operands,
-        results: tuple[Sequence[bytes], Sequence[bytes]],
+        results: ShareResults,
         upload: Buffer,
         upload_format: UploadFormat,
         tolerance: float = 0.0,
     ) -> bool:
-        """`results` are the outputs and the input gradients that the same worker has computed.
-
-        A fit without a signal is gross unless `tolerance` is positive.
-        """
+        """A fit without a signal is gross unless `tolerance` is positive."""
         codecs, gradients = self._codecs, operands.output_gradients or []
         codec = codecs.get_gradient_codec(upload_format.codec)
         norm = codec.measure_norm(upload, codec.measure_blocks(upload)) if upload else math.inf
@@ -79,6 +97,7 @@ class UploadTest:
         excesses = (
             abs(fit.slope - 1) - MAX_SLOPE_DEVIATION,
             fit.relative_residual - MAX_RELATIVE_RESIDUAL,
+            fit.standard_error / MAX_STANDARD_ERROR - 1,
         )
         if not all(map(math.isfinite, excesses)):
             return tolerance <= 0

@@ -13,7 +13,7 @@ from stagewise.detection.gross import VERIFIER_TOLERANCE
 from stagewise.detection.gross.differences import has_widespread_changes, has_widespread_errors
 from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.limits import FeatureSamples, create_untrained_limits
-from stagewise.detection.gross.uploads import UploadTest
+from stagewise.detection.gross.uploads import UploadTest, hash_share
 from stagewise.protocol.payloads import get_content
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import Operands, compute_digest
@@ -115,7 +115,9 @@ def examine_upload(tasks: StageTasks, upload: UploadClaim, can_fetch: bool = Fal
 
 async def is_withholding_justified(tasks: StageTasks, upload: UploadClaim) -> bool:
     """`upload` must have its whole payload, and be confirmed with its hand-offs."""
-    return not upload.has_test_digest or await _is_upload_gross(tasks, upload, -VERIFIER_TOLERANCE)
+    if not upload.test_digest:
+        return True
+    return await _is_upload_gross(tasks, upload, -VERIFIER_TOLERANCE) is not False
 
 
 def evict_claimant(tasks: StageTasks, claim: Claim, detail: str) -> None:
@@ -153,12 +155,20 @@ async def _complete_payload(tasks: StageTasks, upload: UploadClaim, can_fetch: b
     return bool(can_fetch and link and await UploadTransfer(tasks, link, upload).fetch_payload())
 
 
-async def _is_upload_gross(tasks: StageTasks, upload: UploadClaim, tolerance: float) -> bool:
+async def _is_upload_gross(tasks: StageTasks, upload: UploadClaim, tolerance: float) -> bool | None:
+    """Return None if the worker has tested other bytes, as after a memory fault in a relay."""
     _, outputs = await _fetch_payloads(tasks, upload.share, Direction.FORWARD)
     operands, input_gradients = await _fetch_payloads(tasks, upload.share, Direction.BACKWARD)
-    test = tasks.upload_test if upload.has_test_digest else UploadTest(tasks.codecs, None)
-    arguments = operands, (outputs, input_gradients), upload.payload, upload.upload_format
-    return await tasks.host.run_blocking(test.is_gross, *arguments, tolerance)
+    test = tasks.upload_test if upload.test_digest else UploadTest(tasks.codecs, None)
+    results, payload = (outputs, input_gradients), upload.payload
+
+    def run_test() -> bool | None:
+        is_gross = test.is_gross(operands, results, payload, upload.upload_format, tolerance)
+        digest = test.compute_test_digest(hash_share(operands, results), upload.upload_format)
+        is_same_test = upload.test_digest in (b"", digest) and not test.has_changed_weights()
+        return is_gross if is_same_test else None
+
+    return await tasks.host.run_blocking(run_test)
 
 
 async def _is_upload_replaced(tasks: StageTasks, upload: UploadClaim) -> bool:
@@ -168,7 +178,8 @@ async def _is_upload_replaced(tasks: StageTasks, upload: UploadClaim) -> bool:
     sample, offsets = bytes(upload.payload[offset::stride]), range(len(upload.payload))
     true_samples = await fetch_upload_samples(tasks, upload, offsets[offset::stride])
     opponent_count = sum(has_widespread_changes(sample, item) for item in true_samples)
-    return 2 * opponent_count > len(true_samples)
+    # No digest covers a sample, so the opponents must be a quorum, which includes an honest worker.
+    return opponent_count >= max(2, tasks.pool.quorum.size, len(true_samples) // 2 + 1)
 
 
 async def _fetch_payloads(

@@ -44,7 +44,7 @@ async def fetch_upload_samples(
 ) -> list[bytes]:
     """Return the bytes at `offsets` of the true upload, from each drawn peer that answers."""
     auditors = Auditors(tasks)
-    count = max(MIN_SAMPLER_COUNT, auditors.quorum.size)
+    count = max(MIN_SAMPLER_COUNT, 2 * auditors.quorum.size - 1)  # It includes an honest quorum.
     links = auditors.draw_auditors(count, len(upload.share), {upload.worker_id}, Need.REQUIRED)
     arguments = upload.share, Direction.BACKWARD, upload.upload_format, offsets
     samples = await asyncio.gather(*(_request_bytes(tasks, link, *arguments) for link in links))
