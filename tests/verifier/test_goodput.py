@@ -70,6 +70,27 @@ def test_optional_auditor_is_not_drawn_if_it_delays_each_delta():
     assert select_timely_links(links, RequestCost(RequestKind.AUDIT), 0.05) == others
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the draw omits hand-off slowness")
+@pytest.mark.parametrize(("hand_off_seconds", "delta_size"), [(1.0, 0), (0.02, 10**9)])
+def test_optional_auditor_is_not_drawn_if_slow_probes_excuse_its_late_deltas(
+    hand_off_seconds, delta_size
+):
+    """The median ignores two late deltas in five. Each part of a delta has its own deadline."""
+    pool, cost = OpenPool(worker_count=10), RequestCost(RequestKind.WEIGHTS)
+    hostile, *others = links = list(pool.links.values())
+    pool.typical_overheads.delta_cost = cost._replace(request_size=delta_size)
+    for link in links:
+        link.timing.peaks = dict.fromkeys(RequestKind, Peak(0.0, 1))
+    pool.update_typical_overheads()
+    for _ in range(3):
+        hostile.timing.record_reply(RequestCost(RequestKind.BACKWARD), *[hand_off_seconds] * 2, 0)
+    hostile.timing.planned_speed = hostile.timing.speed
+    allowed_seconds = hostile.timing.compute_allowed_seconds(cost)
+    for seconds in (0.0, allowed_seconds, 0.0, allowed_seconds, 0.0):
+        hostile.timing.record_reply(cost, seconds, seconds, 0)
+    assert select_timely_links(links, RequestCost(RequestKind.AUDIT), 0.05) == others
+
+
 @pytest.mark.parametrize("verified_count", [1, 10])
 def test_unverified_workers_contribute_only_if_few_are_verified(verified_count):
     pool = OpenPool(worker_count=20)
