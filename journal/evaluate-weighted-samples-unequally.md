@@ -10,4 +10,4 @@ A model tester found both, in plain use.
 Files and runs of 0.6.0 lack the record, and the option cannot be inferred, because a parsed separator is usually also the end token. They need a token file for `--data`.
 
 A second model tester found two gaps. The option came from the newest revision, so an earlier step's loss went from 3.73 to 4.48 after a revision with conversations. It now comes from the step's last revision with text.
-The run's own held-out loss still repeated samples, and reported 32 where 16 exist. It now schedules only as many as are distinct.
+The run's own held-out loss still repeated samples, and reported 32 where 16 exist. It now schedules at most as many as all sources hold out. In a mixture, a tiny source's samples still repeat to keep its weight.

@@ -20,3 +20,6 @@ A batch with the same label, issued from the expiry on, therefore ends the reser
 **Cost.** `invitations` shows a reserved invitation as `unused`, and then as `expired`. A rotation of the credentials or a next phase ends its reservation.
 
 **Tests.** `tests/volunteer/test_first_start.py`. In the tester's script, the worker now joins when its hours begin, after the expiry.
+
+**A second model tester** reissued the label of an expired, reserved invitation, and then restored the run or began a next phase. Those ledgers get the later batch only after they enrol workers, so one volunteer had two.
+A reservation now names its run and history, and ends with either. Its volunteer then needs a new invitation if the first has expired. `test_reservation_extends_the_expiry_for_one_key_and_a_limited_time` shows it.

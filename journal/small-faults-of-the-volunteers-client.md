@@ -16,3 +16,6 @@ Model testers found them. The rows with a rerun were repeated on separate proces
 **A wrong guess.** Without any idle timeout, a worker never leaves an attempt that hangs after its uploads, which `attempt_never_ends` forbids.
 
 **Cost.** A drain lasts as long as the verifier waits for the worker's share. The handshakes are estimates, because the TLS library reports no count.
+
+**The drain's fix had no bound.** A second model tester killed one of two verifiers. No attempt could end without the ledger, so a draining worker stayed for the whole outage, and beyond its `--hours`.
+It now leaves after 4 minutes without a request, before the unit's timeout. Leaving on any reported stall would be quicker, but one slow step is reported as a stall too. `test_draining_worker_waits_for_a_slow_backward_pass_but_not_for_a_stall` has both cases.

@@ -20,6 +20,7 @@ from stagewise.deployment.nodes.volunteer import (
 )
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import InvitationBatch
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.invitation import (
     Ticket,
@@ -79,7 +80,10 @@ def test_failed_reservation_is_repeated_during_the_pause(tmp_path, monkeypatch):
 def test_reservation_extends_the_expiry_for_one_key_and_a_limited_time():
     key, ticket = b"key", Ticket("first", None, expiry_unix_time=1000)
     arguments = [(key, ticket, b"a"), (key, ticket, b"b"), (key, Ticket("second", None), b"a")]
-    assert len({create_reservation(*item) for item in (*arguments, (b"", ticket, b"a"))}) == 4
+    arguments.append((b"", ticket, b"a"))
+    scopes = ("run", 0), ("run", 1), ("next phase", 0)
+    ledgers = [LedgerState(run_id=run_id, history_id=history_id) for run_id, history_id in scopes]
+    assert len({create_reservation(*item, state) for item in arguments for state in ledgers}) == 12
     ledger = mock.Mock(invitation_batches={})
     for unix_time, expected in [(1000, False), (1000 + RESERVATION_SECONDS, True)]:
         assert is_ticket_expired(ticket, None, ledger, unix_time, is_reserved=True) == expected
@@ -105,7 +109,8 @@ def test_reserved_invitation_admits_only_its_key_after_the_expiry(tmp_path):
         with open_identity(tmp_path / "first") as key:
             credentials = authority.issue_credentials("verifier-0")
             ticket = open_ticket(authority.ticket_keys, invitation.ticket)
-            content = create_reservation(credentials.receipt_key, ticket, key.public_key)
+            ledger = LedgerState(run_id=authority.run_id)
+            content = create_reservation(credentials.receipt_key, ticket, key.public_key, ledger)
         with open_identity(tmp_path / "second"):
             for name in ("first", "second"):
                 save_reservation(tmp_path / name, invitation, content)

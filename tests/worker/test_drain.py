@@ -12,8 +12,8 @@ from tests.verifier.test_scheduling import create_harness
 from tests.verifier.test_worker_sessions import run_for_seconds
 
 
-def test_draining_worker_waits_for_a_slow_backward_pass():
-    """The verifier has a leader and keeps sending progress, but has no request for 40 s."""
+def test_draining_worker_waits_for_a_slow_backward_pass_but_not_for_a_stall():
+    """The verifier has a leader and keeps sending progress, but has no request."""
 
     async def is_connected_after(seconds):
         loop, drain = asyncio.get_running_loop(), asyncio.Event()
@@ -31,6 +31,7 @@ def test_draining_worker_waits_for_a_slow_backward_pass():
         return task.cancel()
 
     assert run_in_virtual_time(is_connected_after(40))
+    assert not run_in_virtual_time(is_connected_after(290))
 
 
 def test_draining_workers_commit_an_attempt_that_pauses_between_its_passes(monkeypatch):

@@ -268,7 +268,7 @@ class Leader:
             self._sampler.follow_periods(state.data_periods)
             uplink = compute_typical_uplink(self._list_stage_reports())
             plan = self._window.plan_attempt(state, self._config, uplink)
-            held_out_count = self._sampler.count_validation_samples(plan.held_out_count)
+            held_out_count = min(plan.held_out_count, self._sampler.held_out_sample_count)
             plan = plan._replace(held_out_count=held_out_count)
             context = (self._host, self._config, self._ledger, self._peers, self._health)
             self._window.open_attempt(Attempt(*context, self.strikes, self._sampler, plan), group)

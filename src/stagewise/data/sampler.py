@@ -76,6 +76,10 @@ class Sampler:
     def has_held_out_samples(self) -> bool:
         return bool(self._held_out)
 
+    @property
+    def held_out_sample_count(self) -> int:
+        return sum(map(len, self._held_out.values()))
+
     def list_warnings(self) -> list[str]:
         """Names the sources that the held-out loss omits, with one item for each cause."""
         if self._config.data.validation_fraction == 0:

@@ -256,10 +256,8 @@ class Admissions:
 
     def _is_ticket_expired(self, ticket: Ticket, request: Join) -> bool:
         credentials, ledger, public_key = self._credentials, self._mirror.state, request.public_key
-        is_reserved = any(
-            hmac.compare_digest(create_reservation(key, ticket, public_key), request.reservation)
-            for key in (credentials.receipt_key, *(credentials.earlier_receipt_keys or ()))
-        )
+        reservation = create_reservation(credentials.receipt_key, ticket, public_key, ledger)
+        is_reserved = hmac.compare_digest(reservation, request.reservation)
         position = find_lost_enrolment(credentials, request.receipt, public_key, ledger)
         return is_ticket_expired(ticket, position, ledger, self._host.get_unix_time(), is_reserved)
 
@@ -276,7 +274,7 @@ class Admissions:
         ):
             raise _create_ticket_error(ticket, ledger)
         key = self._credentials.receipt_key
-        return Reservation(create_reservation(key, ticket, request.public_key))
+        return Reservation(create_reservation(key, ticket, request.public_key, ledger))
 
     async def _enrol_worker(
         self, ticket: Ticket | None, request: Join, is_expired: bool

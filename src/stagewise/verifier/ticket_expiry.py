@@ -14,9 +14,13 @@ EARLIER_PHASE_POSITION = LedgerPosition(-1, 0, 0, 0)
 """Its history precedes each one of this phase."""
 
 
-def create_reservation(key: bytes, ticket: Ticket, public_key: bytes) -> bytes:
-    """The ledger records no reservation, so `ticket` still enrols only the first key that joins."""
-    statement = b"reservation\0" + ticket.invitation_id.encode() + b"\0" + public_key
+def create_reservation(key: bytes, ticket: Ticket, public_key: bytes, ledger: LedgerState) -> bytes:
+    """The ledger records no reservation, so `ticket` still enrols only the first key that joins.
+
+    It is valid only in this run and history, since others can lack the batch that has replaced it.
+    """
+    scope = f"reservation\0{ledger.run_id}\0{ledger.history_id}\0{ticket.invitation_id}\0"
+    statement = scope.encode() + public_key
     return hmac.digest(hmac.digest(key, b"reservation key", "sha256"), statement, "sha256")
 
 

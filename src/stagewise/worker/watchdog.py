@@ -25,6 +25,8 @@ MAX_LEADERLESS_COUNT = 2
 LEADERLESS_BACKOFF_COUNT = 4
 # After its last upload, a draining worker waits this long for an audit: the attempt may never end.
 MAX_DRAIN_IDLE_SECONDS = 30.0
+# Before it, the attempt may be stalled. This is below the stop timeout of the systemd unit.
+MAX_UNFINISHED_DRAIN_IDLE_SECONDS = 240.0
 
 
 class Watchdog:
@@ -90,7 +92,9 @@ class Watchdog:
                 connection.notify(Drain())
             is_leaderless = self._leaderless_count >= MAX_LEADERLESS_COUNT
             idle_seconds = asyncio.get_running_loop().time() - self.idle_start_time
-            max_idle_seconds = math.inf if self.has_unfinished_share else MAX_DRAIN_IDLE_SECONDS
+            max_idle_seconds = MAX_DRAIN_IDLE_SECONDS
+            if self.has_unfinished_share:
+                max_idle_seconds = MAX_UNFINISHED_DRAIN_IDLE_SECONDS
             if is_draining and idle_seconds > (0 if is_leaderless else max_idle_seconds):
                 return None
             if is_leaderless:
