@@ -65,6 +65,13 @@ def test_p4_gross_result_evicts_at_step_0_without_routine_audits(attack):
     )
 
 
+@pytest.mark.parametrize("stage_index", range(3))
+def test_p4_gross_upload_evicts_with_relays(stage_index):
+    overrides = *FOUR_WORKERS, "training.microbatch_count=8", "local.relays_per_stage=1"
+    attack = f"noise,target=weight_gradient,stage={stage_index},{ONE_TRY}"
+    assert_final_strike(run_attacks([attack], *overrides, start_step=2, attempt_limit=4))
+
+
 class QuietErrorThenZeros:
     """The vote on its first activation ends before that on any other."""
 
