@@ -701,6 +701,7 @@ Up to release 0.5.0:
 
 ## Testing and measurement
 
+- [Targets, misses and earlier figures from the manual](targets-and-earlier-figures.md)
 - [Changed tests, reviewed by someone who did not change them](review-of-changed-tests.md)
 - [A planted bug reached the weights only for some routings](planted-bug-depended-on-the-routing.md)
 - [Random sequences of the operator's commands](command-sequences.md)
