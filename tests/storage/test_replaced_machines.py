@@ -228,7 +228,6 @@ async def test_two_verifiers_that_reboot_in_turn_end_the_open_attempts_once_each
     await cluster.check_convergence()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no epoch has recorded the reboot")
 @use_virtual_time
 async def test_standby_is_elected_after_a_postponed_reboot_and_the_loss_of_a_machine():
     cluster = VirtualCluster(3, coordinator_count=2)
@@ -243,3 +242,63 @@ async def test_standby_is_elected_after_a_postponed_reboot_and_the_loss_of_a_mac
         cluster.crash_node(name)
     await asyncio.sleep(30)
     assert standby.has_lease()
+
+
+async def reboot_verifier_twice(verifier_hosts, coordinator_hosts):
+    """Return the cluster, and the number of epochs that have ended open attempts."""
+    cluster = VirtualCluster(len(verifier_hosts), coordinator_count=len(coordinator_hosts))
+    locate_nodes(cluster, verifier_hosts, coordinator_hosts)
+    cluster.start()
+    await cluster.check_convergence()
+    for name in cluster.coordinators:
+        cluster.nodes[name].has_open_attempts = lambda: True
+    leader = cluster.nodes["coordinator-0"]
+    first_epoch = leader.state.epoch
+    for boot_id in "12":
+        await reboot_verifier(cluster, 1, boot_id)
+    return cluster, leader.state.epoch - first_epoch
+
+
+@pytest.mark.parametrize(
+    ("verifier_hosts", "coordinator_hosts", "lost_host"),
+    [
+        ("abc", "ac", "a"),
+        ("abc", "ac", "c"),
+        ("abc", "a", "c"),
+        ("abc", "e", "c"),
+        ("abcd", "ac", "a"),
+        ("abcd", "e", "a"),
+        ("abcde", "ac", "a"),
+        ("abcaa", "ac", "c"),
+        ("abcdd", "ad", "d"),
+    ],
+)
+@use_virtual_time
+async def test_commits_continue_after_a_second_reboot_and_the_loss_of_a_machine(
+    verifier_hosts, coordinator_hosts, lost_host
+):
+    cluster, _ = await reboot_verifier_twice(verifier_hosts, coordinator_hosts)
+    names = [*cluster.verifiers, *cluster.coordinators]
+    for name, host in zip(names, verifier_hosts + coordinator_hosts, strict=True):
+        if host == lost_host:
+            cluster.crash_node(name)
+    await asyncio.sleep(10)
+    await cluster.wait_for_appends()
+
+
+@pytest.mark.parametrize(
+    "verifier_hosts",
+    [
+        "abcde",
+        pytest.param(
+            "abc",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the quorum has no spare machine"
+            ),
+        ),
+    ],
+)
+@use_virtual_time
+async def test_second_reboot_keeps_the_open_attempts_of_a_run_with_a_standby(verifier_hosts):
+    _, epoch_count = await reboot_verifier_twice(verifier_hosts, "ac")
+    assert epoch_count == 1

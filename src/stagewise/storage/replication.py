@@ -532,7 +532,27 @@ class Replicator:
         ):
             return False
         follower.error = "it has rebooted or moved again"
-        return self._has_open_attempts() and self.get_stall_cause() is None
+        return (
+            self._has_open_attempts()
+            and self.get_stall_cause() is None
+            and self._tolerates_machine_loss(follower.name)
+        )
+
+    def _tolerates_machine_loss(self, postponed_name: str) -> bool:
+        """Return whether a quorum outlasts the loss of any one machine during a postponement.
+
+        After such a loss, `postponed_name` can rejoin only with a witness. A sole coordinator that
+        shares no machine with a verifier remains one.
+        """
+        names = {item.name for item in self._followers if not self._describe_problem(item)}
+        is_separate = self._witnesses.get_status().colocated_verifiers == ()
+        if is_separate and self._witnesses.include_every_leader({}):
+            names.add(postponed_name)
+        return all(
+            quorum.can_confirm(names - domain)
+            for quorum in self._quorums
+            for domain in quorum.list_failure_domains()
+        )
 
     def _check_location(self, name: str, location: NodeLocation | None) -> None:
         if location is not None and location != self._locations[name]:
