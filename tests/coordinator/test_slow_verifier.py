@@ -308,6 +308,32 @@ def test_wait_for_another_stage_is_no_loss_of_a_slow_verifier():
     assert meter.has_lost_move_cost("verifier-0") and not meter.has_lost_move_cost("verifier-1")
 
 
+def test_refill_after_a_move_is_no_loss_only_for_its_expected_duration():
+    meter = LostTimeMeter()
+    placements = [Placement(f"verifier-{index}", None) for index in range(2)]
+    for step_count in range(3):
+        meter.advance_time(1.0, placements, step_count, 1.0, [0, 1], {})
+    placements = [placements[0], Placement("verifier-2", None)]
+    meter.record_slowness("verifier-0")
+    meter.record_speed("verifier-0", 0.1)
+    results = []
+    for _ in range(8):
+        meter.advance_time(1.0, placements, 2, 1.0, [0, 1], {})
+        results.append(meter.has_lost_move_cost("verifier-0"))
+    assert not any(results[:6]) and results[-1] and not meter.has_lost_move_cost("verifier-2")
+
+
+def test_stage_leaves_a_verifier_that_becomes_slow_during_a_move():
+    with create_harness(verifier_count=6) as harness:
+        moves, verifiers = record_moves(harness), harness.cluster.verifiers
+        verifiers[2].kill_process()
+        harness.run_until(lambda: moves)
+        step_count = harness.totals.step_count
+        throttle_process(verifiers[1])
+        harness.run_until(lambda: "verifier-1" not in list_holders(harness))
+        assert len(moves) == 2 and harness.totals.step_count == step_count
+
+
 def test_disk_that_was_hung_regains_its_stage_without_a_backoff():
     with create_harness(verifier_count=STAGE_COUNT) as harness:
         moves, machine = record_moves(harness), harness.cluster.verifiers[1]

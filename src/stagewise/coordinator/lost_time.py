@@ -45,8 +45,9 @@ class LostTimeMeter:
         self._accounts = defaultdict[str, _Account](_Account)
         self._placements: Sequence[Placement] = ()
         self._step_count = 0
-        self._is_refilling = True
-        """Until the first commit after a move, the time is that move's cost."""
+        self._refill_seconds = 0.0
+        """Since the last move, and infinite once a commit has followed it. Up to
+        `MOVE_SECONDS_RATIO` step times of it are that move's cost, and no verifier's."""
 
     def has_lost_move_cost(self, name: str) -> bool:
         """Commits come in bursts, so a long wait alone does not show that it is the cause."""
@@ -72,12 +73,12 @@ class LostTimeMeter:
         """`step_seconds` is the recent mean, and the oldest attempt waits for `awaited_stages`."""
         commit_count, self._step_count = max(0, step_count - self._step_count), step_count
         if placements != self._placements:
-            self._placements, self._is_refilling = placements, True
+            self._placements, self._refill_seconds = placements, 0.0
             for account in self._accounts.values():
                 account.clear_counts()
-        elif commit_count:
-            self._is_refilling = False
-        if self._is_refilling or step_seconds is None:
+        else:
+            self._refill_seconds += math.inf if commit_count else seconds
+        if step_seconds is None or self._refill_seconds <= MOVE_SECONDS_RATIO * step_seconds:
             return
         awaited_names = {name for index in awaited_stages for name in placements[index].holders}
         for name in {name for placement in placements for name in placement.holders}:
