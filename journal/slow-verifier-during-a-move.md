@@ -1,0 +1,12 @@
+# A verifier that became slow during a move kept its stage
+
+A model tester throttled a verifier to a tenth for 90 s, just as another stage moved, in a run of 480 workers. It kept its stage beside an idle standby, and no step committed for 118 s, or 18 step times.
+
+**Cause.** `LostTimeMeter` counted nothing between a change of the placements and the next commit, because that time is the move's cost. The slow verifier delayed that very commit.
+
+**Fix.** The exemption also ends after the expected cost of a move, which is three step times. A longer refill moves nothing by itself, because a wait counts only as far as the verifier's measured slowness explains it.
+
+**Cost.** A new owner that measures slow throughout a refill of over six step times can lose its stage again.
+
+**Tests.** `refill_after_a_move` and `becomes_slow_during_a_move`, in virtual time. Without the fix, the second moved the stage only after four slow commits.
+In one rerun of the tester's script, with 3 stages of 6 workers and steps of 5.3 s, the stage moved after 34 s. One commit at 23 s came before that, so the rerun does not isolate the new bound.
