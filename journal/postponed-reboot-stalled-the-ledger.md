@@ -14,4 +14,4 @@ The condition is checked at each reply, so another verifier's failure can end th
 **Cost.** With three or four verifiers and any other placement of the coordinators, each reboot ends the open attempts again. That stops a run only if the reboots recur in every step, and ends with them.
 `second_reboot_keeps_the_open_attempts` has it as an expected failure.
 
-**Tests.** `second_reboot_and_the_loss_of_a_machine` has nine cases, of which four failed before. `postponed_reboot` now passes. In a rerun of the tester's script, the standby took over, and commits continued.
+**Tests.** `second_reboot_and_the_loss_of_a_machine` has nine cases, of which four failed before. `postponed_reboot` now passes. In reruns of the tester's script, commits continued after the loss of the leader's machine, of the standby's, and of a verifier's beside a separate sole coordinator.

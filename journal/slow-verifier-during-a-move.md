@@ -9,4 +9,5 @@ A model tester throttled a verifier to a tenth for 90 s, just as another stage m
 **Cost.** A new owner that measures slow throughout a refill of over six step times can lose its stage again.
 
 **Tests.** `refill_after_a_move` and `becomes_slow_during_a_move`, in virtual time. Without the fix, the second moved the stage only after four slow commits.
-In one rerun of the tester's script, with 3 stages of 6 workers and steps of 5.3 s, the stage moved after 34 s. One commit at 23 s came before that, so the rerun does not isolate the new bound.
+In two reruns of the tester's script, with 3 stages of 6 workers on three cores, the stage moved after 34 and 28 s, or 6.4 and 8.5 step times. The second exceeds the script's limit of 8.
+Both had one commit before the move, at 23 and 21 s, so they do not isolate the new bound.
