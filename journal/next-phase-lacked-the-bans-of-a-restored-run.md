@@ -25,3 +25,7 @@ Letting an ended run accept bans was rejected: `evict` would then succeed on a r
 **Cost.** None in a run that was never restored. If no inheritance survives, a revocation that conflicts with an enrolment gives only a warning, because `resume` cannot decide it.
 
 **Tests.** `tests/deployment/test_inherited_bans.py`, and `abandon_next_phase` in the model of the operator's procedures.
+
+**The fix evicted an honest worker.** A second model tester revoked an invitation that only looked unused after a restore, handed the run over, and restored the later backup.
+The inherited revocation had no history, so it counted as a ban that preceded the enrolment. The inheritance now records its ledger's history, and the case is a conflict for the operator, as it is without a hand-over.
+`test_inherited_revocation_keeps_the_history_that_made_it` shows it, and the tester's script passes.

@@ -18,3 +18,7 @@ A model reviewer also found that the thread of a cancelled `Prepare` could run b
 **Cost.** An attempt is refused if its `Plan` arrives after both a commit and the start of the next optimizer step.
 
 **Tests.** `commits_during_a_pause` and `beside_one_replica` in `tests/verifier/test_memory_bounds.py`.
+
+**`rollback` had another cause,** which a second model tester found: its peak rose from 3.5 to 4.45 GB, against an estimate of 4.0, because the old stage outlived the next load.
+My first guess, a collection of cycles before the load, changed nothing. A weak reference then showed that the cancelled serving task kept the stage, through the traceback of its cancellation.
+With both changes, the tester's script gives 3.48 GB. `test_rollback_frees_a_large_stage_before_its_next_load` shows it.

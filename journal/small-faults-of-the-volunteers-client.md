@@ -19,3 +19,5 @@ Model testers found them. The rows with a rerun were repeated on separate proces
 
 **The drain's fix had no bound.** A second model tester killed one of two verifiers. No attempt could end without the ledger, so a draining worker stayed for the whole outage, and beyond its `--hours`.
 It now leaves after 4 minutes without a request, before the unit's timeout. Leaving on any reported stall would be quicker, but one slow step is reported as a stall too. `test_draining_worker_waits_for_a_slow_backward_pass_but_not_for_a_stall` has both cases.
+
+**`Run.evict_worker(True)` evicted worker 1** after the check of argument types had been added, because `bool` is an `int`. The same tester found it, and it is now refused.

@@ -154,9 +154,9 @@ class Run:
     @_wrap_request
     def evict_worker(self, worker_id: int, reason: str = "evicted by the operator") -> None:
         """Evict a worker permanently. The volunteer sees `reason`."""
-        if not isinstance(worker_id, int) or not 0 <= worker_id < 2**63:
+        if type(worker_id) is not int or not 0 <= worker_id < 2**63:
             raise RunError(f"worker_id is {worker_id!r}, and must be the integer ID of a worker")
-        request = EvictWorker(int(worker_id), _check_text("reason", str(reason)))
+        request = EvictWorker(worker_id, _check_text("reason", str(reason)))
         with advise_repetition(self._directory):
             call_leader(self._directory, request, Done)
             store_eviction(self._directory, worker_id)

@@ -2,20 +2,28 @@
 
 import shutil
 import socket
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from stagewise.config import ModelConfig
+from stagewise.deployment.access.exclusions import BanUnion
 from stagewise.deployment.phases.derivation import Derivation
+from stagewise.deployment.phases.inheritance import create_inheritance
+from stagewise.deployment.phases.inherited_bans import list_inherited_exclusions
 from stagewise.deployment.phases.predecessor import (
+    Predecessor,
     read_inheritance,
     read_predecessor,
     store_predecessor,
 )
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
-from stagewise.protocol.inheritance import decode_inheritance
+from stagewise.protocol.inheritance import decode_inheritance, encode_inheritance
+from stagewise.protocol.records import Genesis, Revocation
 from stagewise.storage.files import read_state
+from stagewise.storage.ledger_state import LedgerState
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines, reserve_addresses
 from tests.deployment.test_carried_facts import restore_bundle
@@ -139,3 +147,17 @@ def test_running_predecessor_shows_that_another_operator_has_replaced_a_phase(ma
     (other_operator / "successor.json").unlink()  # Its path is on the first operator's machine.
     replace_phase(other_operator, moved, "replacement")
     assert "was abandoned" in invoke_command("start", moved, expected_status=1)
+
+
+@pytest.mark.parametrize(("history_id", "is_conflict"), [(0, False), (5000, True)])
+def test_inherited_revocation_keeps_the_history_that_made_it(history_id, is_conflict):
+    """Worker 4 has used the invitation in history 0. A later history had lost that enrolment."""
+    (ended := LedgerState()).apply(Genesis("run", ModelConfig(stage_count=1)))
+    ended.apply(Revocation((invitation_id := "0123456789abcdef",)))
+    ended.history_id = history_id
+    predecessor = Predecessor("", 1, inheritance=encode_inheritance(create_inheritance(ended, {})))
+    restored = mock.Mock(get_invitation_workers=lambda: {invitation_id: 4}, bound_invitations={})
+    bans = BanUnion(restored)
+    bans.add_exclusions(*list_inherited_exclusions(predecessor))
+    assert (invitation_id in bans.conflict_ids) == is_conflict
+    assert (invitation_id in bans.invitations) != is_conflict

@@ -35,6 +35,7 @@ def test_client_accepts_or_refuses_a_path_as_tokenizer(tmp_path):
         lambda run: run.revoke_invitations(["id"]),
         lambda run: run.revoke_invitations(label=5),
         lambda run: run.evict_worker(0, "\ud800"),
+        lambda run: run.evict_worker(True),
         lambda run: run.export_model(None),
         lambda run: run.export_model("model", step="0"),
         lambda run: stagewise.Run("a\0"),
@@ -42,7 +43,7 @@ def test_client_accepts_or_refuses_a_path_as_tokenizer(tmp_path):
 )
 def test_client_names_an_argument_of_the_wrong_type(tmp_path, send_request):
     invoke_command("init", tmp_path, "--preset=tiny")
-    with pytest.raises(stagewise.RunError, match=", and must be a"):
+    with pytest.raises(stagewise.RunError, match=r", and must be (a|the integer)"):
         send_request(stagewise.Run(tmp_path))
 
 

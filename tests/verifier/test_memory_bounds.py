@@ -9,11 +9,12 @@ from unittest import mock
 import torch
 
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.status import SetPaused
+from stagewise.protocol.status import Applied, RequestRollback, SetPaused
 from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES, UPLOAD_BUDGET_BYTES
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.disk import SystemDisk
-from stagewise.verifier import stage
+from stagewise.verifier import hosting, stage
+from stagewise.verifier.hosting import HostedStage
 from stagewise.verifier.scheduling import replica_feed
 from stagewise.verifier.scheduling.replica_download import ReplicaDownload
 from stagewise.verifier.scheduling.upload_budget import UploadBudget
@@ -108,3 +109,26 @@ def test_optimizer_of_a_large_stage_runs_alone_and_beside_one_replica(monkeypatc
         harness.run_until(lambda: len(calls) >= call_count + 4)
         assert not harness.totals.refusal_causes
     assert set(calls) == {(1, True)}
+
+
+def test_rollback_frees_a_large_stage_before_its_next_load(monkeypatch):
+    unload_stage, load_replica = HostedStage._unload_stage, HostedStage._load_replica
+    references, retained_states = {}, []
+
+    def record_state(hosted):
+        if hosted.stage:
+            references[hosted] = weakref.ref(hosted.stage.state)
+        unload_stage(hosted)
+
+    def record_load(hosted, stored):
+        retained_states.append(references[hosted]() is not None)
+        return load_replica(hosted, stored)
+
+    with create_harness(3) as harness:
+        harness.run_steps(3)
+        monkeypatch.setattr(hosting, "MIN_LARGE_REPLICA_BYTES", 0)
+        monkeypatch.setattr(HostedStage, "_unload_stage", record_state)
+        monkeypatch.setattr(HostedStage, "_load_replica", record_load)
+        harness.call_coordinator(RequestRollback(0), Applied)
+        harness.run_until(lambda: len(retained_states) == 2)
+    assert retained_states == [False, False]

@@ -35,6 +35,8 @@ class Inheritance(msgspec.Struct, frozen=True):
     evicted_invitation_ids: tuple[str, ...] = ()
     carried_evictions: dict[int, CarriedEviction] = {}
     backup_unix_time: float = 0.0
+    history_id: int = 0
+    """Of the predecessor's ledger. It orders the revocations and the enrolments of that run."""
 
 
 def encode_inheritance(inheritance: Inheritance) -> bytes:

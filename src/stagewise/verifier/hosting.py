@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
@@ -29,6 +30,7 @@ from stagewise.protocol.trusted import (
 from stagewise.relay.results import MULTIPLICATIONS_PER_VALUE
 from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.storage.blobs import BlobStore
+from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES
 from stagewise.storage.ledger_contents import StoredStage
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
@@ -286,6 +288,8 @@ class HostedStage:
         self._retained_state = None
         if state is None or stored is None or not is_same_version(state, stored):
             del state  # The load reuses its memory.
+            if 4 * self._layout.parameter_count >= MIN_LARGE_REPLICA_BYTES:
+                gc.collect()  # The previous `Stage` is in reference cycles.
             state = await self._load_replica(stored) or await self._load_state(storage, stored)
         detector_state = await storage.load_detector(detector_blob)
         detector = await self._host.run_blocking(
@@ -327,6 +331,7 @@ class HostedStage:
         for task in (*self._operations.values(), self._serving):
             if task is not None:
                 task.cancel()
+        self._serving = None  # The traceback of its cancellation refers to the stage.
 
     async def _serve_stage(self, stage: Stage, storage: StageStorage) -> None:
         async with asyncio.TaskGroup() as group:

@@ -52,6 +52,7 @@ def create_inheritance(
             for key, item in state.carried_evictions.items()
         },
         backup_unix_time=state.backup_unix_time,
+        history_id=state.history_id,
     )
 
 

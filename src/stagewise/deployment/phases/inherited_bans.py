@@ -2,6 +2,8 @@
 
 import logging
 
+from msgspec.structs import replace
+
 from stagewise.config import ModelConfig
 from stagewise.deployment.access.exclusions import (
     Exclusions,
@@ -11,6 +13,7 @@ from stagewise.deployment.access.exclusions import (
 )
 from stagewise.deployment.phases.predecessor import Predecessor
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.inheritance import decode_inheritance
 from stagewise.protocol.records import Genesis
 from stagewise.storage.ledger_state import LedgerState
 
@@ -22,7 +25,8 @@ def list_inherited_exclusions(predecessor: Predecessor) -> list[Exclusions]:
     model, exclusions = ModelConfig(stage_count=predecessor.stage_count), []
     for inheritance in predecessor.list_inheritances():
         (state := LedgerState()).apply(Genesis("", model, inheritance))
-        exclusions.append(get_exclusions(state))
+        history_id = decode_inheritance(inheritance).history_id
+        exclusions.append(replace(get_exclusions(state), history_id=history_id))
     return exclusions
 
 

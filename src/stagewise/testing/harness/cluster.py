@@ -96,7 +96,7 @@ class SimulatedCluster:
         path = get_blob_path(blob_id)
         return next(item.disk.files[path] for item in self.verifiers if path in item.disk.files)
 
-    async def call_coordinator(self, request: Message) -> None:
+    async def call_coordinator(self, request: Message, reply_type: type[Message] = Done) -> None:
         """Send an operator's request, or raise `RequestError`."""
         host = FakeHost(self._coordinator_machine, Process("operator"))
         peers = Peers(host, self.config.cluster)
