@@ -84,9 +84,9 @@ class RemovedVerifierSimulation(BlockedOwnerSimulation):
 def test_relays_learn_of_a_change_of_verifiers(monkeypatch):
     watch_owner, known_names = _Relay._watch_owner, {}
 
-    def record_admission(relay, admission, connection):
+    def record_admission(relay, admission, *arguments):
         known_names[relay] = list(admission.verifiers)
-        return watch_owner(relay, admission, connection)
+        return watch_owner(relay, admission, *arguments)
 
     monkeypatch.setattr(_Relay, "_watch_owner", record_admission)
     RemovedVerifierSimulation(2).run()

@@ -9,7 +9,7 @@ from unittest import mock
 import torch
 
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.status import Applied, RequestRollback, SetPaused
+from stagewise.protocol.status import RequestRollback, SetPaused
 from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES, UPLOAD_BUDGET_BYTES
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.disk import SystemDisk
@@ -129,6 +129,6 @@ def test_rollback_frees_a_large_stage_before_its_next_load(monkeypatch):
         monkeypatch.setattr(hosting, "MIN_LARGE_REPLICA_BYTES", 0)
         monkeypatch.setattr(HostedStage, "_unload_stage", record_state)
         monkeypatch.setattr(HostedStage, "_load_replica", record_load)
-        harness.call_coordinator(RequestRollback(0), Applied)
+        harness.call_coordinator(RequestRollback(0))
         harness.run_until(lambda: len(retained_states) == 2)
     assert retained_states == [False, False]

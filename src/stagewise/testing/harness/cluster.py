@@ -10,7 +10,7 @@ from stagewise.coordinator.node import Coordinator
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.records import BlobId, Genesis, Pause, Record
-from stagewise.protocol.status import Applied, ChangeSettings, RunStatus
+from stagewise.protocol.status import Applied, ChangeSettings, RequestRollback, RunStatus
 from stagewise.relay.node import run_relay
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.entry import create_entry
@@ -96,13 +96,15 @@ class SimulatedCluster:
         path = get_blob_path(blob_id)
         return next(item.disk.files[path] for item in self.verifiers if path in item.disk.files)
 
-    async def call_coordinator(self, request: Message, reply_type: type[Message] = Done) -> None:
+    async def call_coordinator(self, request: Message) -> None:
         """Send an operator's request, or raise `RequestError`."""
         host = FakeHost(self._coordinator_machine, Process("operator"))
         peers = Peers(host, self.config.cluster)
         try:
             await peers.call(
-                "coordinator-0", request, Applied if isinstance(request, ChangeSettings) else Done
+                "coordinator-0",
+                request,
+                Applied if isinstance(request, ChangeSettings | RequestRollback) else Done,
             )
         finally:
             peers.close()

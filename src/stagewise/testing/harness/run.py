@@ -21,7 +21,7 @@ from stagewise.adversaries.specification import parse_attack_spec, place_attacks
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_validation_loss
-from stagewise.protocol.base import Done, Message
+from stagewise.protocol.base import Message
 from stagewise.protocol.records import Commit, Record, StepRoutes
 from stagewise.protocol.status import RunStatus, SetPaused
 from stagewise.testing.harness.cluster import SimulatedCluster
@@ -127,9 +127,9 @@ class Harness:
             self.call_coordinator(SetPaused(is_paused=False))
         self._run_coroutine(self._wait_until(condition))
 
-    def call_coordinator(self, request: Message, reply_type: type[Message] = Done) -> None:
+    def call_coordinator(self, request: Message) -> None:
         """Send an operator's request, and run until it is answered."""
-        self._run_coroutine(self.cluster.call_coordinator(request, reply_type))
+        self._run_coroutine(self.cluster.call_coordinator(request))
 
     def get_status(self) -> RunStatus | None:
         return self._run_coroutine(self.cluster.get_status())
