@@ -89,6 +89,10 @@ From reading the code, unless a run is named.
 - Spare embedding rows are not reset for new tokens if another tool wrote the token files.
 - With `click` 8.1.0, an invalid `--hours` is refused without its cause.
 - In a stage of 4, after a withheld upload, a worker with 8 kbit/s got the repetition although two fast peers were live: 20 s against 3 s. One seed, with a draw that prefers the slowest auditor. Two later runs of that kind took at most 1.6 s, against 0.9 s.
+- [Late deltas after slow probes](late-deltas-after-slow-probes.md) are untested with several attackers, with delayed parts on real processes, and with shorter delays in stages of 11 to 30.
+- After a power loss of all machines, one further reboot of any verifier may be postponed. A postponed reboot is untested with a separate coordinator whose standby is down.
+- Untested: unverified substitutes with `audit_fraction` below 1, and `SharedRateEstimator` with relays.
+- One budget for all [slowest workers](slowest-workers-stay-without-shares.md), such as a wait of T once in 20 T, could admit more of them for about 5% of the goodput. It would still need a limit on T.
 
 ## After the work on speed
 

@@ -70,7 +70,6 @@ def test_optional_auditor_is_not_drawn_if_it_delays_each_delta():
     assert select_timely_links(links, RequestCost(RequestKind.AUDIT), 0.05) == others
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the draw omits hand-off slowness")
 @pytest.mark.parametrize(("hand_off_seconds", "delta_size"), [(1.0, 0), (0.02, 10**9)])
 def test_optional_auditor_is_not_drawn_if_slow_probes_excuse_its_late_deltas(
     hand_off_seconds, delta_size

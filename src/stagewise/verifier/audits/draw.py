@@ -51,8 +51,8 @@ def select_timely_links(
     return [
         link
         for link in links
-        if seconds[link] + link.predict_test_seconds() + link.timing.predict_delta_slowness()
-        <= limit
+        if seconds[link] + link.predict_test_seconds()
+        <= limit - link.timing.compute_allowed_delta_slowness()
     ]
 
 

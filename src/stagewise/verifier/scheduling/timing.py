@@ -114,6 +114,12 @@ class Speed(NamedTuple):
     def sum_slowness(self, kinds: Collection[RequestKind]) -> float:
         return sum(self.slowness.get(kind, 0.0) for kind in kinds)
 
+    def compute_allowed_slowness(self, kind: RequestKind, microbatch_count: int = 1) -> float:
+        """Return the slowness that a deadline grants to a request of `kind`."""
+        # The reply to a delta or a part can leave together with that of a task.
+        task_kinds = HAND_OFF_KINDS if kind in (RequestKind.WEIGHTS, RequestKind.TRANSFER) else ()
+        return microbatch_count * self.slowness.get(kind, 0.0) + self.sum_slowness(task_kinds)
+
 
 class TypicalOverheads:
     """The median of the peaks of a stage's workers, which a hostile third cannot set."""
@@ -237,10 +243,17 @@ class LinkTiming:
 
     def predict_delta_slowness(self) -> float:
         """Return by how long each delta delays the later requests, relative to a peer."""
-        size = self._typical.delta_cost.request_size
-        part_count = max(0, size - 1) // self.compute_part_size(self.downlink, size)
-        seconds = part_count * self._slowness.get(RequestKind.TRANSFER, 0.0)
+        seconds = self._count_delta_parts() * self._slowness.get(RequestKind.TRANSFER, 0.0)
         return seconds + self._slowness.get(RequestKind.WEIGHTS, 0.0)
+
+    def compute_allowed_delta_slowness(self) -> float:
+        """Return the slowness that the deadlines of a delta grant, now or after the next plan."""
+        part_count = self._count_delta_parts()
+        return max(
+            part_count * speed.compute_allowed_slowness(RequestKind.TRANSFER)
+            + speed.compute_allowed_slowness(RequestKind.WEIGHTS)
+            for speed in (self.speed, self.deadline_speed)
+        )
 
     def predict_drain_seconds(self, backlog: Load, share_load: Load) -> float:
         """Return the time for `backlog`, while a share and a delta overtake it in each step."""
@@ -264,10 +277,8 @@ class LinkTiming:
         # An estimate that no download has confirmed can be far too high.
         downlink = min(max(downlink, min_downlink), self._peak_download_rate or math.inf)
         speed = Speed(max(uplink, min_uplink), downlink, slowness)
-        seconds = speed.predict_seconds(cost) + self._typical.predict_seconds(cost)
-        if cost.kind in (RequestKind.WEIGHTS, RequestKind.TRANSFER):
-            # Its reply can leave together with that of a task.
-            seconds += speed.sum_slowness(HAND_OFF_KINDS)
+        seconds = speed.compute_transfer_seconds(cost) + self._typical.predict_seconds(cost)
+        seconds += speed.compute_allowed_slowness(cost.kind, cost.microbatch_count)
         return DEADLINE_RATIO * seconds
 
     def inherit_history(self, previous: "LinkTiming") -> None:
@@ -348,6 +359,11 @@ class LinkTiming:
             estimate = max(seconds, samples[-1])
             self._slowness_samples[kind] = [estimate] * SLOWNESS_SAMPLE_COUNT
             self._slowness = self._slowness | {kind: estimate}
+
+    def _count_delta_parts(self) -> int:
+        """Return the number of `TRANSFER` requests that precede a delta's `WEIGHTS` request."""
+        size = self._typical.delta_cost.request_size
+        return max(0, size - 1) // self.compute_part_size(self.downlink, size)
 
     def _record_slowness(self, kind: RequestKind, seconds: float) -> None:
         """The median ignores a pause of the worker's process."""
