@@ -11,3 +11,4 @@ A model tester throttled a verifier to a tenth for 90 s, just as another stage m
 **Tests.** `refill_after_a_move` and `becomes_slow_during_a_move`, in virtual time. Without the fix, the second moved the stage only after four slow commits.
 In two reruns of the tester's script, with 3 stages of 6 workers on three cores, the stage moved after 34 and 28 s, or 6.4 and 8.5 step times. The second exceeds the script's limit of 8.
 Both had one commit before the move, at 23 and 21 s, so they do not isolate the new bound.
+One run without the fix moved it after 53 s, or 8.7 step times, and after two commits. The quiet steps of these three runs took 3.3 to 6.1 s, so the comparison is weak.
