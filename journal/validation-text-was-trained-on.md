@@ -4,6 +4,6 @@
 
 **Cause.** The name of a text file is often a title, such as "The Turing Test", so a split's name inside it did not count.
 
-**Fix.** It counts if another name has the same prefix before `train`. My first version needed the whole name to match, and a second model tester passed it with shards, compression and `_dev`. `test_text_file_beside_its_training_split_is_refused` has both cases.
+**Fix.** It counts if another name has the same prefix before `train`. My first version needed the whole name to match, and a second model tester passed it with shards, compression and `_dev`. The second looked only at a name's first such word, and a third tester passed it with `pre-training-valid.txt`. `test_text_file_beside_its_training_split_is_refused` has both cases.
 
 **Cost.** A source that named such a directory is now refused, and needs a pattern.

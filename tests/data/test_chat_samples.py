@@ -321,8 +321,11 @@ def test_every_short_reply_counts_unless_it_is_a_template(tmp_path, is_copy):
     assert estimate_duplicated_fraction(tmp_path, conversations) == is_copy
 
 
-def test_index_that_ends_in_zeros_is_refused(tmp_path):
+@pytest.mark.parametrize("zeros", [slice(-400, None), slice(3000, 3400)], ids=["end", "offsets"])
+def test_index_with_a_block_of_zeros_is_refused(tmp_path, zeros):
     index = prepare_conversations(tmp_path, [10]).with_suffix(".idx")
-    index.write_bytes(index.read_bytes()[:-400] + bytes(400))
+    content = bytearray(index.read_bytes())
+    content[zeros] = bytes(400)
+    index.write_bytes(content)
     with pytest.raises(DataError, match=r"chat\.idx is damaged"):
         check_data(create_config(index.with_suffix(".bin"), sequence_length=128))

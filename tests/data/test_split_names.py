@@ -13,6 +13,7 @@ from stagewise.data.errors import DataError
         ("Stories-V2-train.txt", "Stories-V2-valid.txt"),
         ("s-train-00.txt.gz", "s-valid.txt"),
         ("s_training.txt", "s_validation.txt"),
+        ("pre-training-train.txt", "pre-training-valid.txt"),
         ("s_train.jsonl", "s_dev.jsonl"),
     ],
 )

@@ -145,6 +145,7 @@ def test_local_does_not_finish_before_the_election(run):
     finished = replace(read_stored_status(run), target_step_count=1, leader=None)
     cluster = mock.Mock(config=run.read_config(), run_directory=run)
     cluster.take_exits.return_value = []
+    cluster.list_nodes.return_value = finished.workers
     cluster.get_status.side_effect = [replace(finished, is_current=key) for key in (False, True)]
     assert _follow_progress(cluster) and cluster.get_status.call_count == 2
 

@@ -95,16 +95,13 @@ def _list_relative_names(path: str, files: list[Path]) -> list[Path]:
 
 def _list_held_out_names(names: list[Path]) -> list[Path]:
     """A split's name also counts after a prefix that precedes `train` in another name."""
-    matches = [SPLIT_PATTERN.search(str(name).lower()) for name in names]
-    splits = [
-        (match.string[: match.start()], bool(match[1])) if match else None for match in matches
-    ]
-    prefixes = {prefix for prefix, is_training in filter(None, splits) if is_training}
-    held_out_splits = {(prefix, False) for prefix in prefixes}
+    matches = [list(SPLIT_PATTERN.finditer(str(name).lower())) for name in names]
+    prefixes = {item.string[: item.start()] for items in matches for item in items if item[1]}
     return [
         name
-        for name, split in zip(names, splits, strict=True)
-        if _is_held_out(name) or split in held_out_splits
+        for name, items in zip(names, matches, strict=True)
+        if _is_held_out(name)
+        or any(not item[1] and item.string[: item.start()] in prefixes for item in items)
     ]
 
 

@@ -107,11 +107,11 @@ class MegatronIndex:
 
     def _hash_content(self, content: np.ndarray, status: os.stat_result) -> str:
         def hash_arrays() -> bytes:
-            lengths, _, first_sequences = self._split_content(content)
-            if (first_sequences[1:] < first_sequences[:-1]).any():
+            lengths, byte_offsets, first_sequences = self._split_content(content)
+            if any((table[1:] < table[:-1]).any() for table in (byte_offsets, first_sequences)):
                 raise DataError(
-                    f"{self._path} is damaged: its table of documents decreases. Copy or prepare "
-                    "the file again."
+                    f"{self._path} is damaged: its offsets or its table of documents decrease. "
+                    "Copy or prepare the file again."
                 )
             return blake3(lengths.view("u1").data).update(first_sequences.view("u1").data).digest()
 
