@@ -250,6 +250,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 
 ## Step time, scheduling and transport
 
+- [Stalls of the faster system at scale](stalls-at-scale.md)
 - [A busy verifier accepted three sockets a second](accept-queue-collapsed.md)
 - [An early upload began for a worker that had failed](early-upload-of-a-lost-worker.md)
 - [One failed allocation stopped all traffic of a worker with a rate cap](failed-delivery-stopped-the-rate-cap.md)
@@ -595,6 +596,7 @@ Superseded by [Hash audits](hash-audits.md):
 
 ## Commands, settings and deployment
 
+- [A hidden size of 1 never started](hidden-size-of-one-never-started.md)
 - [An unused `STAGEWISE_RUN_DIR` failed a command](run-directory-variable-overrode-the-argument.md)
 - [The client stored invalid batches, and recorded valid ones repeatedly](client-invitations.md)
 - [A waiting `configure` undid an `init`](configure-undid-init.md)

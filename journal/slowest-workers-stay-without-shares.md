@@ -1,6 +1,6 @@
 # The slowest workers get no admitted work (open)
 
-`slowest_uplink` and `slowest_device` are expected to fail. This is why no schedule passes them and keeps P9.
+`slowest_uplink` and `slowest_device` are expected to fail. This is why we found no schedule that passes them and keeps P9.
 
 1. A result belongs to the attempt that requested it, and attempts end in order. If one microbatch takes a worker the time T, then admitting it stops all commits for T, less the usual attempt.
 2. A worker chooses its own T, and sends the same messages as an honest worker of that speed.
@@ -19,3 +19,5 @@ and `test_periodic_selection_counts_every_reply_of_a_share` expects one to be om
 | Auditors send the whole upload of a slow uplink | By calculation, that moves the limit for 7B uplinks from 32 to several hundred times the median. One emulated home uplink in 17,000 would gain, and no device. Not built. |
 
 A worker whose only slow resource is its uplink can still audit, because the draw needs only its digests.
+
+**A model reviewer** agreed for workers of unbounded slowness, but not that no schedule can pass both tests. P9 bounds lasting goodput, so a waiting budget that all slow workers share could admit slower ones. The ratio of 32 is a choice. Nobody has tried that.

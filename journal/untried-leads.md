@@ -96,6 +96,18 @@ From reading the code, unless a run is named.
 
 ## After the work on speed
 
-A model tester read these in the new scheduling, and reproduced none:
-
 - Not tested: stripes with relays, a verifier that is killed while it has only the replica, and hostile input to stripes or the TLS kernel.
+
+## After the fixes of stalls and evictions
+
+Model testers read these, and reproduced none:
+
+- A waiver is read when an attempt opens, so with overlapped steps it may cover three steps after the one that the command names. No command withdraws it.
+- A worker that starts inside its hours, and cannot join before they end, reserves no invitation.
+- A large stage now keeps two replicas, so a delayed `Plan` may be refused. The optimizer's lock does not span a stage's reload.
+- A postponed verifier stores second copies before an epoch records its location, which may be the owner's machine.
+- Of two short replies, one shared label is half of the endings, so distinct conversations on a shared passage may be omitted from the held-out loss.
+- After a revision with parsed special tokens, one with both conversations and unparsed text still parses them in `evaluate --data`.
+- With `--sequence-length` and a template like Mistral's, the cut removes the only copy of the system message. `evaluate --data` does not compare chat templates.
+- A signal between the deletion and the last rename of `prepare-data --overwrite` leaves neither token file.
+- A 7B verifier received 5.0 to 5.6 GB a step, against an estimate of 4.3 GB.
