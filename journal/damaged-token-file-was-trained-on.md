@@ -11,4 +11,4 @@
 **Cost.** The first start on a machine reads each prepared file once more, for BLAKE3. Later starts use the cached hash. A started run on a file that was edited after `prepare-data` now stops, and needs a data revision.
 
 **The index.** A second model tester zeroed the end of the `.idx`, which has no recorded hash, and most conversations became one document. Its table of documents must now never decrease, which also covers other tools' files.
-A third tester zeroed a block of the byte offsets, which the fingerprint omits, so they get the same check. `test_index_with_a_block_of_zeros_is_refused` shows both. Damage that keeps the table's order is not detected.
+A third tester zeroed a block of the byte offsets, which the fingerprint omits, and a fourth flipped their low bits, so they must match the lengths exactly. `test_index_with_a_block_of_zeros_is_refused` shows both. Before a run's start, damage that keeps the order of the table of documents is not detected.

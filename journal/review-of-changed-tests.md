@@ -52,10 +52,12 @@ In `test_slow_link_is_the_bottleneck`, a verifier has 200 kbit/s, and most attem
 
 Each is one seed, and unrelated changes alter its course. The cause was not found. That one assertion of that case is an expected failure when it fails.
 
-## Three later changes
+## Two later changes
 
 | Test | Change | Reason |
 |---|---|---|
 | `relays_stay_with_a_blocked_verifier` | Seeds 1 and 3 were added. Seed 2 is an expected failure if its only refusal is "1 of 3 members answered" | A new message shifted the random delays. Two of a stage's three workers were then late, 1.5 to 2.6 s after the blocked verifiers had resumed. That is a known issue. The other 13 of 14 seeds have no refusal |
-| `RebalancingSimulation` | After a stall for lack of workers, it adds one more newcomer | Moved members now count, so a newcomer in the emptied stage raises its quorum from 4 to 5 |
 | `local_does_not_finish_before_the_election` | Its mock lists the workers | `local` now reads them |
+
+A model reviewer accepted both. A third change, one more newcomer in `RebalancingSimulation`, was reverted, because the seeds passed without it after another fix.
+One of them had stalled: since moved members count, a newcomer that draws the emptied stage raises its quorum from 4 to 5, so the run can need more newcomers than the test adds.

@@ -18,7 +18,7 @@ from stagewise.data.errors import DataError, NoHeldOutDataError
 from stagewise.data.positional_split import split_by_position
 from stagewise.data.preparation import prepare_token_file
 from stagewise.data.sampler import Sampler
-from stagewise.data.token_files import open_index, open_token_file
+from stagewise.data.token_files import MEGATRON_HEADER, open_index, open_token_file
 from stagewise.data.tokenizer import load_tokenizer
 from stagewise.model.labels import UNCOUNTED_FLAG, get_token_ids, mark_counted
 from stagewise.protocol.data_records import Split
@@ -326,6 +326,15 @@ def test_index_with_a_block_of_zeros_is_refused(tmp_path, zeros):
     index = prepare_conversations(tmp_path, [10]).with_suffix(".idx")
     content = bytearray(index.read_bytes())
     content[zeros] = bytes(400)
+    index.write_bytes(content)
+    with pytest.raises(DataError, match=r"chat\.idx is damaged"):
+        check_data(create_config(index.with_suffix(".bin"), sequence_length=128))
+
+
+def test_index_with_a_flipped_bit_in_an_offset_is_refused(tmp_path):
+    index = prepare_conversations(tmp_path, [10]).with_suffix(".idx")
+    content = bytearray(index.read_bytes())
+    content[MEGATRON_HEADER.size + 4 * 400 + 8 * 200] ^= 8
     index.write_bytes(content)
     with pytest.raises(DataError, match=r"chat\.idx is damaged"):
         check_data(create_config(index.with_suffix(".bin"), sequence_length=128))

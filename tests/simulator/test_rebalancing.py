@@ -49,8 +49,7 @@ class RebalancingSimulation(simulation.Simulation):
             names = {item.name for item in self.cluster.workers} - self._get_evicted_names()
             if len(names) >= MIN_WORKER_COUNT or SHORTAGE_CAUSE not in str(error):
                 raise
-            # A newcomer is the twelfth member if it draws the emptied stage, which then needs 5.
-            for _ in range(len(names), MIN_WORKER_COUNT + 1):
+            for _ in range(len(names), MIN_WORKER_COUNT):
                 self.cluster.add_worker(self.scenario, int(not stage_index))
             await self.require_commits(6)
 

@@ -108,10 +108,11 @@ class MegatronIndex:
     def _hash_content(self, content: np.ndarray, status: os.stat_result) -> str:
         def hash_arrays() -> bytes:
             lengths, byte_offsets, first_sequences = self._split_content(content)
-            if any((table[1:] < table[:-1]).any() for table in (byte_offsets, first_sequences)):
+            sizes = lengths[:-1].astype(np.int64) * self.dtype.itemsize
+            if (np.diff(byte_offsets) != sizes).any() or (np.diff(first_sequences) < 0).any():
                 raise DataError(
-                    f"{self._path} is damaged: its offsets or its table of documents decrease. "
-                    "Copy or prepare the file again."
+                    f"{self._path} is damaged: its offsets do not match its lengths, or its table "
+                    "of documents decreases. Copy or prepare the file again."
                 )
             return blake3(lengths.view("u1").data).update(first_sequences.view("u1").data).digest()
 
