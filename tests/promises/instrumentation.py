@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from torch import Tensor
 
+from stagewise.adversaries.attacker import AttackObserver
 from stagewise.deployment.nodes import trusted_nodes
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.messages import NodeSpec
@@ -23,7 +24,11 @@ from stagewise.protocol.trusted import FlowReport, HandOff, Prepared, Reduce, Re
 from stagewise.protocol.worker import Audit, Backward, Upload, WeightsDelta
 from stagewise.storage.entry import parse_entries
 from stagewise.testing.history.events import EventWriter, UploadsSummed, get_history_directory
-from stagewise.testing.history.recorder import MessageRecorder, record_detector_loads
+from stagewise.testing.history.recorder import (
+    MessageRecorder,
+    TrueResultRecorder,
+    record_detector_loads,
+)
 from stagewise.testing.history.sums import observe_sums
 from stagewise.testing.history.tap import TappedMessage, install_tap
 from stagewise.transport.tls import TlsNetwork
@@ -66,6 +71,8 @@ def instrument_node(run_directory: RunDirectory, spec: NodeSpec) -> None:
         breakpoints.check_message(tapped.message)
 
     install_tap(observe_message)
+    record_results = TrueResultRecorder(spec.name, writer.write_event).record_results
+    mock.patch.object(AttackObserver, "record_results", record_results).start()
     if spec.role == "verifier":
         record_detector_loads(run_directory.path, spec.name)
         _record_sums(run_directory, spec.name, writer)

@@ -43,6 +43,7 @@ from stagewise.testing.history.events import (
     StepPrepared,
     StrikeReceived,
     TaskReceived,
+    TrueResultsComputed,
     UploadsSummed,
     WorkersImpaired,
     compute_digest,
@@ -479,10 +480,27 @@ def test_strike_for_a_gross_upload_needs_an_attacked_upload(history, attack, kin
     attempt, name = get_commit(history).attempt, "worker-2-9"
     events = [
         TaskReceived("verifier-2", attempt, None, node=name),
-        ResultSent(kind, attempt, (0,), (), node=name),
+        TrueResultsComputed(attempt.number, ("b" if attack.name == "slow" else "a",), node=name),
+        ResultSent(kind, attempt, (0,), outputs=("b",), result_ids=("x",), node=name),
         StrikeReceived(detail=GROSS_UPLOAD_DETAIL, node=name),
     ]
     altered = dataclasses.replace(history, events=events, attacks={name: attack})
+    assert any(check_strikes(altered)) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("true_outputs", "is_violation"), [("ab", True), ("", True), ("a", False), ("b", False)]
+)
+def test_strike_for_a_gross_upload_needs_a_wrong_digest(history, true_outputs, is_violation):
+    attempt, name = get_commit(history).attempt, "worker-2-9"
+    events = [
+        TaskReceived("verifier-2", attempt, None, node=name),
+        *(TrueResultsComputed(attempt.number, (item,), node=name) for item in true_outputs),
+        ResultSent("forward", attempt, (0,), outputs=("a",), result_ids=("x",), node=name),
+        ResultSent("upload", attempt, (0,), outputs=("b",), result_ids=("y",), node=name),
+        StrikeReceived(detail=GROSS_UPLOAD_DETAIL, node=name),
+    ]
+    altered = dataclasses.replace(history, events=events, attacks={name: AttackSpec("noise")})
     assert any(check_strikes(altered)) == is_violation
 
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from stagewise.coordinator import health, leader
 from stagewise.coordinator.placement import PlacementPlan
+from stagewise.detection.gross.uploads import UploadTest
 from stagewise.detection.votes import Decision, Vote
 from stagewise.detection.worker_record import WorkerRecord
 from stagewise.model.executor import StageExecutor
@@ -33,6 +34,7 @@ from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.attempt.share_check import ShareCheck, Verdict
 from stagewise.verifier.attempt.uploads import Uploads
 from stagewise.verifier.audits.auditors import Auditors
+from stagewise.verifier.audits.gross_results import examine_upload
 from stagewise.verifier.audits.probes import Probes
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.node import Verifier
@@ -202,6 +204,19 @@ def evict_on_timeouts(monkeypatch):
     monkeypatch.setattr(StageTasks, "request_upload", request_or_strike)
 
 
+def evict_for_true_uploads(monkeypatch):
+    """Honest workers withhold their uploads, so only the attacker is evicted. It alters nothing."""
+    force_attack(monkeypatch, "noise,target=weight_gradient,probability=0")
+    verify_upload = ShareCheck.verify_upload
+
+    async def examine_and_verify(check):
+        examine_upload(check._tasks, check.upload)
+        return await verify_upload(check)
+
+    monkeypatch.setattr(UploadTest, "is_gross", lambda *arguments: True)
+    monkeypatch.setattr(ShareCheck, "verify_upload", examine_and_verify)
+
+
 def skip_probes(monkeypatch):
     """An unverified attacker then sends nothing, and its attempts count all the same."""
     force_attack(monkeypatch, "zeros,target=weight_gradient")
@@ -289,6 +304,7 @@ def ignore_failed_links(monkeypatch):
         (trust_the_parts_of_an_upload, "P1: .* no honest upload"),
         (restart_without_baselines, "P8: .* without state"),
         (evict_on_timeouts, "P[59]: .* only honest results"),
+        (evict_for_true_uploads, "P7: .* only honest results, and got a strike: its weight"),
         (skip_probes, "P4: .* remained for"),
         (announce_pending_strikes, "P8: .* not durable"),
         (learn_from_violations, "P8: a violation enters"),

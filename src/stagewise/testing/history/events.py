@@ -73,6 +73,13 @@ class ResultSent(Event, frozen=True):
         return list(zip(self.result_ids, self.outputs, strict=True))
 
 
+class TrueResultsComputed(Event, frozen=True):
+    """An attacker computed, without its hooks, the results of the tasks that it answers next."""
+
+    attempt_number: int
+    outputs: tuple[Digest, ...]
+
+
 class StrikeReceived(Event, frozen=True):
     """A worker was told of a strike."""
 
@@ -184,6 +191,7 @@ AnyEvent = (
     | Joined
     | TaskReceived
     | ResultSent
+    | TrueResultsComputed
     | StrikeReceived
     | UploadsSummed
     | StepPrepared

@@ -1,11 +1,12 @@
 """Turns the messages of a node, and the statuses that an operator reads, into events."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from unittest import mock
 
 from blake3 import blake3
 
+from stagewise.adversaries.attacker import AttackObserver
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
@@ -36,8 +37,10 @@ from stagewise.testing.history.events import (
     StepPrepared,
     StrikeReceived,
     TaskReceived,
+    TrueResultsComputed,
     compute_digests,
     read_events,
+    shorten_digest,
 )
 from stagewise.testing.history.results import ResultRecorder, Task
 from stagewise.testing.history.tap import TappedMessage
@@ -111,6 +114,24 @@ class MessageRecorder:
             self._committed_step_count = message.step
             return ProgressReceived(message.step, node=self._name)
         return None
+
+
+class TrueResultRecorder(AttackObserver):
+    """Records the digests that an honest worker would send in place of the attacker `name`."""
+
+    def __init__(self, name: str, write_event: Callable[[Event], None]) -> None:
+        self._name, self._write_event = name, write_event
+
+    def record_results(
+        self,
+        attempt_number: int,
+        target: str,
+        keys: Sequence[int],
+        are_forged: Sequence[bool],
+        true_digests: Sequence[bytes],
+    ) -> None:
+        outputs = tuple(map(shorten_digest, true_digests))
+        self._write_event(TrueResultsComputed(attempt_number, outputs, node=self._name))
 
 
 def record_detector_loads(run_path: Path, name: str) -> None:

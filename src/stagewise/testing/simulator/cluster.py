@@ -30,7 +30,7 @@ from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
 from stagewise.testing.history.events import Event, EvictionRequested
-from stagewise.testing.history.recorder import MessageRecorder
+from stagewise.testing.history.recorder import MessageRecorder, TrueResultRecorder
 from stagewise.testing.simulator.disk import DiskImage, LogImage
 from stagewise.testing.simulator.etcd import FakeEtcd, FakeSharedLog
 from stagewise.testing.simulator.loop import Process
@@ -228,7 +228,8 @@ class Cluster:
         async def run_node(host: FakeHost) -> None:
             self._record_messages(host.process)
             host.network.trust_authority(invitation.authority_certificate)
-            await _run_worker(attack, self._exchange, invitation, key, receipts, host)
+            observer = TrueResultRecorder(name, self.events.append)
+            await _run_worker(attack, observer, self._exchange, invitation, key, receipts, host)
 
         return Machine(self.network, name, False, run_node)
 
@@ -239,6 +240,7 @@ def _format_worker_name(stage_index: int, slot: int) -> str:
 
 async def _run_worker(
     attack: AttackSpec | None,
+    observer: TrueResultRecorder,
     exchange: Exchange,
     invitation: Invitation,
     key: WorkerKey,
@@ -250,7 +252,7 @@ async def _run_worker(
     def create_executor(layout: StageLayout) -> StageExecutor:
         if attack is None:
             return StageExecutor(layout)
-        attacker = Attacker()
+        attacker = Attacker(observer)
         attacker.start_attack(attack, host.random.getrandbits(31), exchange)
         return AttackingExecutor(layout, attacker)
 
