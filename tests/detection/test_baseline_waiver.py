@@ -6,7 +6,8 @@ import pytest
 
 from stagewise.detection.hand_offs.features import Feature
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.status import WaiveBaselines
+from stagewise.protocol.status import SetPaused, WaiveBaselines
+from stagewise.verifier.attempt.inspection import Inspection
 from tests.detection.test_baseline_updates import (
     SMALL_STAGES,
     run_until_baseline_is_outdated,
@@ -64,6 +65,30 @@ def test_waiver_covers_no_other_stage_and_no_other_step(monkeypatch):
         harness.call_coordinator(WaiveBaselines(5, (0, 1)))
         harness.run_steps(6, max_refusal_count=3)
         assert harness.totals.step_count == 5
+
+
+def test_waiver_covers_no_later_step_in_flight(monkeypatch):
+    waived_steps, open_steps, initialize = set(), set(), Inspection.__init__
+
+    def record_waiver(inspection, tasks, replica):
+        initialize(inspection, tasks, replica)
+        if inspection.inspector._is_waived:
+            waived_steps.add(tasks.attempt.step)
+        if replica.version == step:
+            open_steps.add(tasks.attempt.step)
+
+    with create_harness(*SMALL_STAGES, "training.overlap_ramp_steps=0") as harness:
+        harness.run_steps(3)
+        harness.call_coordinator(SetPaused(is_paused=True))
+        while harness.get_status().state != "paused":
+            harness.run_attempt()
+        step = harness.totals.step_count
+        monkeypatch.setattr(Inspection, "__init__", record_waiver)
+        harness.call_coordinator(WaiveBaselines(step, (1,)))
+        harness.call_coordinator(SetPaused(is_paused=False))
+        harness.run_steps(step + 4)
+    assert len(open_steps) > 1
+    assert waived_steps == {step}
 
 
 @pytest.mark.parametrize("count", [1, 3])

@@ -38,7 +38,7 @@ class StageDetector:
         self.attempt_number = 0
         """Of the newest attempt that has opened."""
         self.is_baseline_waived = False
-        """See `protocol.records.BaselineWaiver`."""
+        """For the attempt that begins next. See `protocol.records.BaselineWaiver`."""
 
     def begin_attempt(self, attempt_number: int, version: int, replica: Tensor) -> Inspector:
         """Freeze the baselines for an attempt on the weights of `version`."""

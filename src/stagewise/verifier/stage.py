@@ -89,6 +89,10 @@ class Stage:
         )
         tasks.payloads.call_neighbour = send
         self.workers.relays.begin_attempt(tasks.payloads)
+        self._detector.is_baseline_waived = (
+            plan.attempt.step == ledger.committed_step_count
+            and self._layout.stage_index in ledger.waived_stage_indices
+        )
         attempt = self._attempts[plan.attempt] = OpenAttempt(plan, tasks, replica, inbox, send)
         del replica  # The attempt must not keep a large stage's old weights.
         self.workers.probes.begin_attempt(tasks)
@@ -192,7 +196,6 @@ class Stage:
             return False
         self._confirmed_detector = ledger.detectors[stage_index]
         self._detector.follow_ledger(ledger.attempt_count, ledger.evictions)
-        self._detector.is_baseline_waived = stage_index in ledger.waived_stage_indices
         eligible_ids = ledger.eligible_worker_ids[stage_index]
         self.workers.pool.strikes.adopt_records(ledger.worker_records, eligible_ids)
         self.workers.disconnect_ineligible(eligible_ids)
