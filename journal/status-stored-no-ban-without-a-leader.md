@@ -10,4 +10,9 @@ Found by a model tester, on real processes.
 
 **Cost.** A second read of the ledger, once for each new eviction.
 
-**Test.** `test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes[False]`.
+**Test.** `test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes[coordinator-0]`.
+
+## Without a verifier
+
+A lead from reading the code, which then showed on real processes. With all verifiers down, a restarted coordinator reported the eviction, and `status` stored nothing: only a leader with a lease sent its state.
+`GetLedgerState.min_length` now lets any coordinator answer that has as many records as the status. The verifiers remain the fallback, which can cost 5 s more, once for each new eviction. The case `[verifier-0]` of the same test failed before.

@@ -139,18 +139,21 @@ def test_eviction_without_a_surviving_record_outlives_a_restore(lost_run, tmp_pa
     assert read_state(tmp_path / "bundle/nodes/verifier-0").evictions
 
 
-@pytest.mark.parametrize("has_leader", [True, False])
-def test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes(tmp_path, has_leader):
+@pytest.mark.parametrize("lost_name", [None, "coordinator-0", "verifier-0"])
+def test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes(tmp_path, lost_name):
     with Machines(tmp_path, 1) as machines:
         machines.start_run()
         worker_id = start_worker(machines, "worker", machines.create_invitation())
         invoke_command("backup", machines.operator, "-o", tmp_path / "backups/monday")
         # Like the detector's, this eviction does not pass through the operator's directory.
         invoke_command("evict", worker_id, tmp_path / "coordinator-0")
-        if not has_leader:
+        if lost_name:
+            machines.kill_nodes(lost_name)
+        if is_standby := lost_name == "verifier-0":  # No verifier elects a restarted coordinator.
             machines.kill_nodes("coordinator-0")
+            machines.start_nodes("coordinator-0")
         for _ in range(2):
-            machines.wait_for_status(lambda status: status["is_current"])
+            machines.wait_for_status(lambda s: s["workers"] and (is_standby or s["is_current"]))
         assert len(list(machines.operator.glob("exclusions/*"))) == 1
         machines.operator = machines.operator.rename(tmp_path / "elsewhere")
         restore_deployment(machines, tmp_path / "backups/monday")

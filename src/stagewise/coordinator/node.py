@@ -276,6 +276,10 @@ class Coordinator:
             return self._report_status(message.reported_position)
         if isinstance(message, StartRun):
             return self._start_run(message)
+        if isinstance(message, GetLedgerState) and message.min_length is not None:
+            if self._ledger.state.length < message.min_length or self._ledger.has_conflict():
+                raise RequestError("not_leader", f"{self._name} lacks {message.min_length} records")
+            return self._ledger.handle_request(message)
         if self._leader is None:
             cause = self._ledger.awaits_receipts() and self._ledger.stall_cause
             raise RequestError("not_leader", cause or f"{self._name} does not lead the run")

@@ -164,10 +164,16 @@ def wait_for_leader(run_directory: RunDirectory, allows_outdated: bool) -> None:
 
 
 def request_leader_state(
-    run_directory: RunDirectory, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    run_directory: RunDirectory,
+    timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    min_length: int | None = None,
 ) -> LedgerState:
-    """Return a state that has every record that the leader has confirmed. It needs no verifier."""
-    reply = call_leader(run_directory, GetLedgerState(), EncodedLedgerState, timeout_seconds)
+    """Return a state that has every record that the leader has confirmed. It needs no verifier.
+
+    With `min_length`, return that of any coordinator with that many records, which may be outdated.
+    """
+    request = GetLedgerState(min_length)
+    reply = call_leader(run_directory, request, EncodedLedgerState, timeout_seconds)
     return msgspec.msgpack.decode(reply.data, type=LedgerState)
 
 

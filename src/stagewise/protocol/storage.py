@@ -155,7 +155,10 @@ class Entries(Message, frozen=True):
 
 
 class GetLedgerState(Message, frozen=True):
-    """Operator to mirror. The reply is `EncodedLedgerState`."""
+    """Operator to mirror or leader. The reply is `EncodedLedgerState`."""
+
+    min_length: int | None = None
+    """If set, any coordinator that has confirmed this many records answers, even a standby."""
 
 
 class EncodedLedgerState(Message, frozen=True):

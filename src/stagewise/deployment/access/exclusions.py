@@ -254,9 +254,8 @@ def get_status_and_store_bans(run_directory: RunDirectory) -> RunStatus:
 
 def _read_reported_state(run_directory: RunDirectory, status: RunStatus) -> LedgerState:
     """Read the source of `status`. Its confirmed bans are permanent, even if it is outdated."""
-    if status.leader_unix_time is not None:
-        with contextlib.suppress(NoLeaderError):
-            return request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS)
+    with contextlib.suppress(NoLeaderError, RefusalError):
+        return request_leader_state(run_directory, STATUS_TIMEOUT_SECONDS, status.ledger_length)
     with open_ledger(run_directory) as ledger:
         return ledger.state
 
