@@ -112,6 +112,7 @@ Superseded by [One state machine for workers](worker-states.md):
 - [Honest losses were violations in the first steps of wide, shallow models](losses-of-a-dominant-last-stage.md)
 - [Honest uploads violated the checksum if a norm's gains were very unequal](checksum-under-unequal-gains.md)
 - [Only a rollback ended a stall on honest results](baseline-waiver.md)
+- [A waiver covered the later steps in flight](waiver-covered-later-steps.md)
 
 Release 0.6.0:
 
@@ -691,6 +692,7 @@ Up to release 0.5.0:
 - [A worker's memory, without a choice of stage](guests.md)
 - [A returning worker waited at a verifier with a broken disk](join-waited-at-a-broken-verifier.md)
 - [An invitation expired while its worker waited for its hours](invitation-expired-outside-the-hours.md)
+- [A paused worker did not renew its reservation](reservation-was-not-renewed.md)
 - [Small faults of the volunteers' client](small-faults-of-the-volunteers-client.md)
 - [A worker on its owner's terms](volunteer-limits.md)
 

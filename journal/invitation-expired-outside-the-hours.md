@@ -23,4 +23,4 @@ A batch with the same label, issued from the expiry on, therefore ends the reser
 
 **A second model tester** reissued the label of an expired, reserved invitation, and then restored the run or began a next phase. Those ledgers get the later batch only after they enrol workers, so one volunteer had two.
 A reservation now names its run and history, and ends with either. Its volunteer then needs a new invitation if the first has expired. `test_reservation_extends_the_expiry_for_one_key_and_a_limited_time` shows it.
-A third tester noted that the paused worker does not renew its reservation after a restore, so its invitation can expire unused, as in 0.6.0. Renewing it in each pause is untried.
+The worker [renews it](reservation-was-not-renewed.md) in the new history.

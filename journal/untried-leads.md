@@ -82,7 +82,7 @@ From reading the code, unless a run is named.
 - A neighbour that makes honest workers violators removes them from the draw, and an undisputed vote needs no majority.
 - Slow newcomers are no members, so they stop counting while they are absent or overdue.
 - Attackers may choose the donor of a move by going offline in the other stages.
-- A `status` that only a standby answers, with no verifier reachable, stores no ban. A rotation on an outdated copy uses that copy's members while no node answers.
+- A rotation on an outdated copy uses that copy's members while no node answers.
 - A copy of an ended run's directory still issues invitations, with a warning, while no node of either phase answers.
 - Without file birth times, as on NFS, `chown -R` gives a local run new etcd keys.
 - With over 4,096 token files, moving an `.idx` ends a masked run's coordinator.
@@ -102,8 +102,6 @@ From reading the code, unless a run is named.
 
 Model testers read these, and reproduced none:
 
-- A waiver is read when an attempt opens, so with overlapped steps it may cover three steps after the one that the command names. No command withdraws it.
-- A worker that starts inside its hours, and cannot join before they end, reserves no invitation.
 - A large stage now keeps two replicas, so a delayed `Plan` may be refused. The optimizer's lock does not span a stage's reload.
 - A postponed verifier stores second copies before an epoch records its location, which may be the owner's machine.
 - Of two short replies, one shared label is half of the endings, so distinct conversations on a shared passage may be omitted from the held-out loss.

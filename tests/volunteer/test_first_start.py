@@ -11,6 +11,7 @@ from unittest import mock
 import pytest
 
 from stagewise.cli import worker_invitation
+from stagewise.config import ClusterConfig, RunConfig
 from stagewise.deployment.errors import EXIT_REFUSED
 from stagewise.deployment.nodes.volunteer import (
     open_identity,
@@ -19,9 +20,12 @@ from stagewise.deployment.nodes.volunteer import (
     save_reservation,
 )
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import InvitationBatch
+from stagewise.protocol.worker import Reserve
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.testing.simulator.loop import run_in_virtual_time
+from stagewise.transport.authority import Authority
 from stagewise.transport.invitation import (
     Ticket,
     create_invitation,
@@ -29,6 +33,7 @@ from stagewise.transport.invitation import (
     open_ticket,
     parse_invitation,
 )
+from stagewise.verifier.admission import Admissions
 from stagewise.verifier.ticket_expiry import (
     RESERVATION_SECONDS,
     create_reservation,
@@ -37,6 +42,7 @@ from stagewise.verifier.ticket_expiry import (
 from stagewise.volunteer.data_usage import DataUsage
 from stagewise.volunteer.hours import parse_hours
 from stagewise.volunteer.supervisor import RESERVATION_RETRY_SECONDS, Limits, Supervisor
+from stagewise.worker.joining import Joiner
 from stagewise.worker.node import run_worker
 from tests.deployment.machines import Machines, wait_until
 from tests.deployment.test_volunteer import INVITATION
@@ -60,21 +66,61 @@ def test_first_start_outside_the_hours_contacts_the_run(tmp_path):
     assert host.network.connect.called
 
 
-def test_failed_reservation_is_repeated_during_the_pause(tmp_path, monkeypatch):
+@pytest.mark.parametrize("start_hour", [12, 6], ids=["in_a_pause", "inside_the_hours"])
+def test_reservation_is_repeated_and_renewed_during_the_pause(tmp_path, monkeypatch, start_hour):
     monkeypatch.setattr(asyncio, "to_thread", mock.AsyncMock())
-    errors = ["no verifier answered", None]
+    replies = [ConnectionError(), b"first", ConnectionError(), b"first", b"restored"]
+    monkeypatch.setattr(Joiner, "_request_reservation", mock.AsyncMock(side_effect=replies))
+    host = mock.Mock(random=random.Random(0))
+    host.network.connect = mock.AsyncMock(side_effect=ConnectionError)
+    invitation, saved, has_errors = mock.Mock(entry_points={"verifier-0": "owner:1"}), [b""], []
 
     async def run_node(progress, drain):
-        progress.reservation_error = errors.pop(0)
+        options = {"reservation": saved[-1], "on_reservation": saved.append}
+        arguments = host, invitation, mock.Mock(), mock.Mock()
+        await run_worker(*arguments, progress=progress, drain=drain, **options)
+        has_errors.append(progress.reservation_error is not None)
 
-    async def run_at_noon():
-        limits, noon = Limits(parse_hours("22:00-07:00")), datetime.datetime(2030, 1, 1, 12)
-        supervisor = Supervisor(run_node, limits, DataUsage(tmp_path), lambda: noon)
-        asyncio.get_running_loop().call_later(2.5 * RESERVATION_RETRY_SECONDS, supervisor.stop.set)
+    async def run_supervisor():
+        loop, limits = asyncio.get_running_loop(), Limits(parse_hours("22:00-07:00"))
+        start_time = datetime.datetime(2030, 1, 1, start_hour, 59, 50)
+
+        def get_local_time():
+            return start_time + datetime.timedelta(seconds=loop.time())
+
+        supervisor = Supervisor(run_node, limits, DataUsage(tmp_path), get_local_time)
+        retry_count = len(replies) - (start_hour == 12)
+        loop.call_later((retry_count + 0.5) * RESERVATION_RETRY_SECONDS, supervisor.stop.set)
         await supervisor.run()
 
-    run_in_virtual_time(run_at_noon())
-    assert not errors
+    run_in_virtual_time(run_supervisor())
+    assert saved == [b"", b"first", b"restored"]
+    assert has_errors[-5:] == [True, False, False, False, False]
+
+
+def test_only_a_current_ledger_renews_a_reservation():
+    authority, cluster, host = Authority.create(), ClusterConfig(verifiers=("a:1",)), mock.Mock()
+    invitation = create_invitation(authority, cluster, expiry_unix_time=1000)
+    mirror = mock.Mock(state=LedgerState(run_id=authority.run_id))
+    credentials = authority.issue_credentials("verifier-0")
+    admissions = Admissions(host, RunConfig(), "verifier-0", credentials, mirror, {})
+
+    def reserve_ticket(unix_time, history_id, reservation):
+        host.get_unix_time.return_value, mirror.state.history_id = unix_time, history_id
+        return admissions._reserve_ticket(Reserve(b"key", invitation.ticket, reservation)).content
+
+    first = reserve_ticket(900, 0, b"")
+    renewed = reserve_ticket(950, 1, first)
+    assert renewed != first
+    assert reserve_ticket(1001, 1, renewed) == renewed
+    for arguments in [(1001, 1, first), (1000 + RESERVATION_SECONDS, 1, renewed)]:
+        with pytest.raises(RequestError, match="expired"):
+            reserve_ticket(*arguments)
+    mirror.is_current = False
+    assert reserve_ticket(950, 0, b"") == first
+    for unix_time in (950, 1001):
+        with pytest.raises(RequestError, match="current ledger"):
+            reserve_ticket(unix_time, 0, renewed)
 
 
 def test_reservation_extends_the_expiry_for_one_key_and_a_limited_time():

@@ -117,6 +117,8 @@ class Reserve(Message, frozen=True):
 
     public_key: bytes
     ticket: bytes
+    reservation: Annotated[bytes, msgspec.Meta(max_length=DIGEST_SIZE)] = b""
+    """The content of an earlier `Reservation`, which the reply replaces."""
 
 
 class Reservation(Message, frozen=True):

@@ -254,23 +254,30 @@ class Admissions:
             is_expired = ticket is None or self._is_ticket_expired(ticket, request)
             return await self._enrol_worker(ticket, request, is_expired)
 
-    def _is_ticket_expired(self, ticket: Ticket, request: Join) -> bool:
+    def _is_ticket_expired(self, ticket: Ticket, request: Join | Reserve) -> bool:
         credentials, ledger, public_key = self._credentials, self._mirror.state, request.public_key
         reservation = create_reservation(credentials.receipt_key, ticket, public_key, ledger)
         is_reserved = hmac.compare_digest(reservation, request.reservation)
-        position = find_lost_enrolment(credentials, request.receipt, public_key, ledger)
+        receipt = request.receipt if isinstance(request, Join) else b""
+        position = find_lost_enrolment(credentials, receipt, public_key, ledger)
         return is_ticket_expired(ticket, position, ledger, self._host.get_unix_time(), is_reserved)
 
     def _reserve_ticket(self, request: Reserve) -> Reservation:
-        """It needs no leader, because `Join` repeats the checks, and also proves the key."""
+        """A first one needs no leader, because `Join` repeats the checks, and proves the key.
+
+        A renewal does, because an outdated ledger would replace a valid `request.reservation`.
+        """
         ledger = self._mirror.state
+        is_current = self._mirror.is_current and self._mirror.has_live_leader
+        if request.reservation and (ledger.succession or not is_current):
+            raise RequestError("unavailable", "a renewal needs the current ledger")
         if request.public_key in ledger.workers_by_key:
             return Reservation(b"")
         ticket = open_ticket(self._credentials.ticket_keys, request.ticket)
         if (
             ticket is None
             or ticket.invitation_id in ledger.used_invitation_ids
-            or is_ticket_expired(ticket, None, ledger, self._host.get_unix_time())
+            or self._is_ticket_expired(ticket, request)
         ):
             raise _create_ticket_error(ticket, ledger)
         key = self._credentials.receipt_key

@@ -82,7 +82,9 @@ async def run_node(options: NodeOptions, progress: WorkerProgress, drain: asynci
     from stagewise.worker.device import create_tested_executor, list_oversized_stages
     from stagewise.worker.node import run_worker
 
-    device_name = select_usable_device(options.device_name)
+    # A renewal of the reservation must not fail because another program has filled the GPU.
+    is_renewal = drain.is_set() and progress.is_newcomer
+    device_name = progress.device_name if is_renewal else select_usable_device(options.device_name)
     if device_name.startswith("cuda"):
         progress.gpu_uuid = f"GPU-{torch.cuda.get_device_properties(device_name).uuid}"
     progress.device_name = device_name

@@ -80,8 +80,9 @@ class Supervisor:
             self.save_usage()
 
     def _is_reservation_due(self) -> bool:
+        """A restore or a next phase ends a reservation, so a successful one is repeated too."""
         return (
-            self.progress.reservation_error is not None
+            self.progress.is_newcomer
             and asyncio.get_running_loop().time() >= self._reservation_retry_time
             and not self._is_near_cap()
         )

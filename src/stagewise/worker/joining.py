@@ -146,7 +146,7 @@ class Joiner:
     async def _request_reservation(self, verifier: str) -> bytes:
         connection, _ = await self._dial_verifier(verifier)
         try:
-            request = Reserve(self._key.public_key, self._ticket)
+            request = Reserve(self._key.public_key, self._ticket, self.reservation)
             return (await connection.call(request, Reservation)).content
         finally:
             connection.close("the reservation ended")

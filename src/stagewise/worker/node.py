@@ -61,10 +61,11 @@ async def run_worker(
     joiner = Joiner(host, invitation, key, name, download_rate, known_verifiers or {})
     joiner.receipt, joiner.on_receipt, joiner.on_verifiers = receipt, on_receipt, on_verifiers
     joiner.reservation, progress.reservation_error = reservation, None
-    if drain.is_set() and not (known_verifiers or reservation):
+    progress.is_newcomer = not known_verifiers and progress.worker_id is None
+    if drain.is_set() and progress.is_newcomer:
         await joiner.reserve_invitation()
-        progress.reservation_error = joiner.last_error
-        if joiner.reservation and on_reservation is not None:
+        progress.reservation_error = None if reservation else joiner.last_error
+        if joiner.reservation not in (b"", reservation) and on_reservation is not None:
             on_reservation(joiner.reservation)
     engine: Engine | None = None
     engine_settings: tuple[str, int, str, str] | None = None
@@ -79,7 +80,7 @@ async def run_worker(
         connection, admission = joined
         try:
             progress.worker_id, progress.stage_index = admission.worker_id, admission.stage_index
-            progress.verifier = admission.owner
+            progress.verifier, progress.is_newcomer = admission.owner, False
             if on_admission is not None:
                 on_admission(admission)
             _check_kernel_version(admission.kernel_version)

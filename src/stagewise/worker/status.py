@@ -21,6 +21,8 @@ class WorkerProgress:
     backoff_attempt_count: int = 0
     is_run_finished: bool = False
     """As the last verifier with a leader reported. The run's nodes may have stopped since."""
+    is_newcomer: bool = False
+    """No verifier has admitted this state directory, so its invitation needs a reservation."""
     reservation_error: str | None = None
     """Why a new worker that started in a pause has not reserved its invitation."""
     downloaded_bytes: int = 0
