@@ -202,16 +202,43 @@ async def test_stages_return_later_after_each_failure_in_a_row():
         assert delays == pytest.approx([6, 6 * STEP_SECONDS, 12 * STEP_SECONDS], abs=1.5)
 
 
-@pytest.mark.parametrize(("awaited_stage", "is_slow"), [(1, True), (2, False)])
-@use_virtual_time
-async def test_low_rate_shows_a_slow_link_only_while_the_run_waits_for_it(awaited_stage, is_slow):
+def delay_probes_of_idle_target(run):
     def measure_with_delayed_probes(name, seconds):
         performance, traffic = measure_period(name, seconds), TrafficSample(0.01, 0.01)
         delays = {peer: float(name == TARGET) for peer in NAMES[:3] if peer != name}
         return replace(performance, sent=traffic, received=traffic, delayed_probe_fractions=delays)
 
+    measure_period, run._measure_period = run._measure_period, measure_with_delayed_probes
+
+
+@pytest.mark.parametrize(("awaited_stage", "is_slow"), [(1, True), (2, False)])
+@use_virtual_time
+async def test_low_rate_shows_a_slow_link_only_while_the_run_waits_for_it(awaited_stage, is_slow):
     async with start_run() as run:
-        measure_period, run._measure_period = run._measure_period, measure_with_delayed_probes
+        delay_probes_of_idle_target(run)
         run.awaited_stages = [awaited_stage]
         await run.advance_time(2.5 * STEP_SECONDS)
         assert ("its link had 1%" in (run.monitor.find_warning(TARGET) or "")) == is_slow
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a flow awaits all unfinished stages")
+@use_virtual_time
+async def test_idle_link_is_not_slow_while_another_verifier_stalls_the_flow():
+    async with start_run() as run:
+        delay_probes_of_idle_target(run)
+        run.pause_start_times[NAMES[0]] = run.now
+        await run.advance_time(2.5 * STEP_SECONDS)
+        assert "its link" not in (run.monitor.find_warning(TARGET) or "")
+
+
+@use_virtual_time
+async def test_warning_names_the_postponement_of_a_verifier_that_is_not_current():
+    async def call_without_ledger(name, *arguments, **options):
+        return replace(await call(name, *arguments, **options), is_current=name != TARGET)
+
+    async with start_run() as run:
+        call, run.call = run.call, call_without_ledger
+        await run.advance_time(STEP_SECONDS)
+        assert "has not caught up" in run.monitor.find_warning(TARGET)
+        run.monitor.describe_postponement = {TARGET: "it is postponed"}.get
+        assert run.monitor.find_warning(TARGET) == "it is postponed"

@@ -6,6 +6,7 @@ import pytest
 
 from stagewise.coordinator.lost_time import LostTimeMeter
 from stagewise.coordinator.slowness import SlownessMonitor
+from stagewise.coordinator.verifier_backoff import MIN_BACKOFF_SECONDS
 from stagewise.protocol.performance import Performance, ResourceSample, TrafficSample
 from stagewise.protocol.records import Assignment, Placement
 from stagewise.protocol.status import SetPaused
@@ -224,6 +225,26 @@ def test_stage_does_not_return_to_a_verifier_that_restarts_slow():
         run_for_seconds(harness, 2 * OBSERVATION_SECONDS)
         assert len(moves) == 1
         assert get_warnings(harness).startswith("verifier-1 is slow: its process was paused")
+
+
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_new_leader_continues_the_backoff_of_a_slow_verifier(restart_count):
+    with create_harness(verifier_count=STAGE_COUNT) as harness:
+        moves, machine = record_moves(harness), harness.cluster.verifiers[1]
+        latency_seconds = machine.disk.latency_seconds
+        slow_down_disk(machine)
+        harness.run_until(lambda: moves)
+        machine.disk.latency_seconds = latency_seconds
+        run_for_seconds(harness, 5)
+        for _ in range(restart_count):
+            harness.cluster.coordinators[0].kill_process()
+            harness.cluster.coordinators[0].start_process()
+            run_for_seconds(harness, OBSERVATION_SECONDS)
+        assert machine.name not in list_holders(harness)
+        assert get_warnings(harness).startswith("verifier-1 has lost its stages, because its disk")
+        harness.call_coordinator(SetPaused(is_paused=True))
+        run_for_seconds(harness, MIN_BACKOFF_SECONDS)
+        assert harness.totals.state.placements[1].owner == machine.name
 
 
 def test_stage_stays_on_a_slow_verifier_that_the_run_needs(monkeypatch):

@@ -197,6 +197,8 @@ async def test_verifier_that_keeps_rebooting_ends_the_open_attempts_once(ending,
         await asyncio.sleep(5)
         await cluster.wait_for_appends()
     assert leader.state.epoch == first_epoch + 1 and not cluster.nodes["verifier-1"].is_current
+    assert "rebooted or moved again" in leader.describe_postponement("verifier-1")
+    assert leader.describe_postponement("verifier-2") is None
     if ending == "no_open_attempts":
         leader.has_open_attempts = lambda: False
     elif ending == "no_quorum":

@@ -14,6 +14,7 @@ from stagewise.coordinator.lost_time import MOVE_SECONDS_RATIO, LostTimeMeter
 from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers
 from stagewise.coordinator.slowness import Slowness, SlownessMonitor
 from stagewise.coordinator.throughput import estimate_step_seconds
+from stagewise.coordinator.verifier_backoff import VerifierBackoff, decode_backoff
 from stagewise.coordinator.worker_access import WorkerAccessMonitor
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Placement
@@ -39,11 +40,6 @@ WORKER_ACCESS_TIMEOUT_COUNT = 5
 LAG_TIMEOUT_COUNT = 10
 DEPARTURE_SECONDS = 90.0
 """Within this time, each live worker of a failed verifier asks another one for its owner."""
-# Only a returned stage shows whether these faults are repaired, so the delay doubles each time.
-MIN_BACKOFF_SECONDS = 60.0
-MAX_BACKOFF_SECONDS = 3600.0
-SLOW_BACKOFF_STEP_COUNT = 100
-"""Some slowness shows only under load, and finding it again costs about 8 step times."""
 
 
 @dataclass
@@ -65,12 +61,7 @@ class _VerifierHealth:
     """Since the oldest attempt last waited for a stage that the verifier holds."""
     healthy_seconds: float = 0.0
     unhealthy_seconds: float = 0.0
-    failure: str | None = None
-    """Why the verifier could not serve, until `backoff_seconds` pass without a recurrence."""
-    seconds_since_failure: float = math.inf
-    backoff_seconds: float = 0.0
-    slowness: Slowness | None = None
-    """Why it has lost its stages, for as long as it has a `failure`."""
+    backoff: VerifierBackoff = field(default_factory=VerifierBackoff)
     seconds_since_slowness: float = math.inf
     latencies: deque[float] = field(default_factory=lambda: deque(maxlen=LATENCY_SAMPLE_COUNT))
 
@@ -97,6 +88,8 @@ class HealthMonitor:
         """The failed links of which the run needs both ends."""
         self.can_exclude: Callable[[Collection[str]], bool] = lambda names: True
         """Whether all stages can leave these verifiers."""
+        self.describe_postponement: Callable[[str], str | None] = lambda name: None
+        """Returns why the ledger ignores this verifier on purpose, if it does."""
         self._placements: Sequence[Placement] = ()
         self.plan_placements: Callable[[], Sequence[Placement]] = lambda: self._placements
         """Returns the placements that follow from `get_view`."""
@@ -177,7 +170,7 @@ class HealthMonitor:
         """Like `find_fault`, but also for a recent failure, and for slowness without a remedy."""
         if (fault := self.find_fault(name)) is not None:
             return fault
-        failure, slowness = self._verifiers[name].failure, self._slowness.get_slowness(name)
+        failure, slowness = self._verifiers[name].backoff.failure, self._slowness.get_slowness(name)
         if slowness and self._lost_time.has_lost_move_cost(name):
             return f"{slowness.describe()}, and no faster verifier can take over"
         return failure or (slowness and slowness.describe())
@@ -211,8 +204,8 @@ class HealthMonitor:
     def get_view(self, machines: Mapping[str, str]) -> ClusterView:
         """Return the input of `place_stages`. `machines` has the host of each verifier."""
         reports = {name: self.get_report(name) for name in self.get_healthy()}
-        failed = [name for name in reports if self._verifiers[name].failure]
-        failed.sort(key=lambda name: -self._verifiers[name].seconds_since_failure)
+        failed = [name for name in reports if self._verifiers[name].backoff.failure]
+        failed.sort(key=lambda name: -self._verifiers[name].backoff.seconds_since_failure)
         slow_names = filter(self._slowness.get_slowness, reports)
         failed += [name for name in slow_names if not (name in failed or self._is_holder(name))]
         owners = {placement.owner for placement in self._placements}
@@ -262,7 +255,9 @@ class HealthMonitor:
         if health.report is not None and health.report.failure is not None:
             return f"{name} has failed repeatedly: {health.report.failure}"
         if health.catch_up_seconds > self._timeout_seconds:
-            return f"{name} has not caught up with the ledger in {health.catch_up_seconds:.0f} s"
+            return self.describe_postponement(name) or (
+                f"{name} has not caught up with the ledger in {health.catch_up_seconds:.0f} s"
+            )
         if health.lag_seconds > LAG_TIMEOUT_COUNT * self._timeout_seconds:
             return f"{name} has stored no new ledger record in {health.lag_seconds:.0f} s"
         return None
@@ -340,7 +335,7 @@ class HealthMonitor:
             if not self._find_machine_fault(name)
         }
         self._recent_slowness.update(recent, self._placements)
-        slow_names = [name for name, health in self._verifiers.items() if health.slowness]
+        slow_names = [name for name, health in self._verifiers.items() if health.backoff.slowness]
         previous, self._slow_holders = self._slow_holders, {}
         for name in filter(self._is_holder, self._verifiers):
             if self._slowness.was_slow(name):
@@ -405,28 +400,20 @@ class HealthMonitor:
         for name, health in self._verifiers.items():
             has_failed = health.report is not None and health.report.failure is not None
             failure = self.find_fault(name) if has_failed else self.find_access_fault(name)
+            backoff = health.backoff
             if slowness := self._slow_holders.get(name) or self._find_congestion(name):
                 failure = f"{name} has lost its stages, because {slowness.describe_cause()}"
-                health.slowness = slowness
-            elif health.slowness and health.report and health.report.disk_error:
-                health.failure = health.slowness = None  # The probe will show the repair.
+            elif backoff.slowness and health.report and health.report.disk_error:
+                backoff.clear_failure()  # The probe will show the repair.
             if failure:
-                if health.seconds_since_failure > 2 * MAX_BACKOFF_SECONDS:
-                    health.backoff_seconds = MIN_BACKOFF_SECONDS
-                elif health.failure is None:
-                    health.backoff_seconds = min(2 * health.backoff_seconds, MAX_BACKOFF_SECONDS)
-                if slowness:
-                    seconds = SLOW_BACKOFF_STEP_COUNT * (self._step_seconds or 0.0)
-                    seconds = min(seconds, MAX_BACKOFF_SECONDS)
-                    health.backoff_seconds = max(health.backoff_seconds, seconds)
-                health.failure, health.seconds_since_failure = failure, 0.0
-            health.seconds_since_failure += POLL_SECONDS
+                backoff.record_failure(failure, slowness, self._step_seconds or 0.0)
+            backoff.seconds_since_failure += POLL_SECONDS
             health.seconds_since_slowness += POLL_SECONDS
             if not self._find_machine_fault(name) and self._slowness.get_slowness(name):
                 health.seconds_since_slowness = 0.0
-            is_slow = health.slowness and not self._slowness.is_faster(name, health.slowness)
-            if health.seconds_since_failure > health.backoff_seconds and not is_slow:
-                health.failure = health.slowness = None
+            is_slow = backoff.slowness and not self._slowness.is_faster(name, backoff.slowness)
+            if backoff.seconds_since_failure > backoff.duration_seconds and not is_slow:
+                backoff.clear_failure()
 
     def _advance_timers(self) -> None:
         peaks = [max(health.latencies, default=0.0) for health in self._verifiers.values()]
@@ -468,6 +455,7 @@ class HealthMonitor:
                 self._slowness.delays_workers(name),
                 self._slowness.get_utilization(name),
                 max(map(self._compute_reply_timeout, names), default=0.0),
+                health.backoff.encode_state() if health.latencies else None,
             )
             try:
                 async with asyncio.timeout(2 * self._compute_silence_timeout(name)):
@@ -484,6 +472,8 @@ class HealthMonitor:
             else:
                 if health.report is None or report.ledger_length != health.report.ledger_length:
                     health.lag_seconds = 0.0
+                if not health.latencies:
+                    health.backoff = decode_backoff(report.backoff)
                 health.report, health.silent_seconds = report, 0.0
                 health.is_disconnected = health.is_timed_out = False
                 if report.capacity is not None and report.is_current:

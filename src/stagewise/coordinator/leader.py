@@ -95,6 +95,7 @@ class Leader:
             peers, list(self._machines), config.cluster.failover_seconds, self._machines
         )
         self._health.can_exclude = self._can_exclude
+        self._health.describe_postponement = ledger.describe_postponement
         self._health.plan_placements = lambda: self._plan_placements().placements
         self.drained_names: Counter[str] = Counter()
         """The verifiers whose stages move away, each with the number of requests for that."""

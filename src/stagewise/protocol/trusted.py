@@ -190,6 +190,8 @@ class Poll(Message, frozen=True):
     """Of the verifier's processor or link, in its last period."""
     reply_seconds: float = 0.0
     """The longest time that the leader allows any verifier for a reply, or 0 for the default."""
+    backoff: bytes | None = None
+    """The receiver's encoded `VerifierBackoff`. None until the leader has read the stored one."""
 
 
 class OpenForwarding(Message, frozen=True):
@@ -317,3 +319,5 @@ class VerifierReport(Message, frozen=True):
     """None until the first period has ended."""
     recent_performance: Performance | None = None
     """Of the last second."""
+    backoff: bytes = b""
+    """From the last `Poll` that had one."""

@@ -137,6 +137,9 @@ class Ledger:
         """Describe each node that contradicts this leader, and each standby whose disk hangs."""
         return self._replicator.list_conflicts() if self._replicator else ()
 
+    def describe_postponement(self, name: str) -> str | None:
+        return self._replicator.describe_postponement(name) if self._replicator else None
+
     def list_pending_records(self) -> list[Record]:
         """Return the records on this node that are not in `state`, but may still be confirmed."""
         appends = self._replicator.pending_records.values() if self._replicator else ()

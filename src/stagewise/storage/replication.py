@@ -52,6 +52,7 @@ LEASE_FACTOR = 0.9
 """A mirror promises no epoch for `failover_seconds` after a request. Clocks differ in rate."""
 
 MAX_POSTPONEMENT_SECONDS = 600.0
+REPEATED_MOVE_ERROR = "it has rebooted or moved again"
 """A verifier that keeps rebooting ends open attempts at most once in this time."""
 
 
@@ -263,6 +264,13 @@ class Replicator:
             if item.has_conflict
         )
         return (*conflicts, *self._standby_faults)
+
+    def describe_postponement(self, name: str) -> str | None:
+        """Return why the verifier `name` is ignored, or None if `_postpone_move` spares it."""
+        if any(item.name == name and item.error == REPEATED_MOVE_ERROR for item in self._followers):
+            minutes = MAX_POSTPONEMENT_SECONDS / 60
+            return f"{name} rejoins within {minutes:.0f} minutes, because {REPEATED_MOVE_ERROR}"
+        return None
 
     def _describe_problem(self, follower: _Follower) -> str | None:
         return self._describe_failure(follower) or (None if follower.is_current else "catching up")
@@ -531,7 +539,7 @@ class Replicator:
             or self._loop.time() > end_time
         ):
             return False
-        follower.error = "it has rebooted or moved again"
+        follower.error = REPEATED_MOVE_ERROR
         return (
             self._has_open_attempts()
             and self.get_stall_cause() is None

@@ -156,6 +156,7 @@ class Verifier:
         self._capacity: Capacity | None = None
         self._declined_stages: dict[int, str] = {}
         self._disk_error: str | None = None
+        self._backoff = b""
         self._disk_latencies: deque[float] = deque([0.0], maxlen=DISK_SAMPLE_COUNT)
         self._failures = FailureTracker(FAULT_TIMEOUT_COUNT * config.cluster.failover_seconds)
         self._blobs.on_disk_error = self._record_failure
@@ -385,6 +386,8 @@ class Verifier:
         self._prober.reply_seconds = poll.reply_seconds or self._config.cluster.failover_seconds
         for stage in self._list_loaded_stages():
             stage.workers.pool.meter.record_verifier_utilization(poll.utilization)
+        if poll.backoff is not None:
+            self._backoff = poll.backoff
         if poll.is_slow:
             self._excuse_workers()
         return VerifierReport(
@@ -408,6 +411,7 @@ class Verifier:
             admitted_worker_ids=self._admissions.list_admitted_workers(),
             performance=self._meter.performance,
             recent_performance=self._meter.recent_performance,
+            backoff=self._backoff,
         )
 
     async def _watch_strikes(self, request: WatchStrikes) -> PendingStrikes:
