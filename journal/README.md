@@ -448,6 +448,8 @@ Up to release 0.5.0:
 - [A verifier in a crash loop could end every step](crash-loop-ended-every-step.md)
 - [After a postponed reboot, the loss of one machine stalled the ledger](postponed-reboot-stalled-the-ledger.md)
 - [A verifier that became slow during a move kept its stage](slow-verifier-during-a-move.md)
+- [A new leader forgot slow verifiers](new-leader-forgot-slow-verifiers.md)
+- [`status` gave the wrong cause for a postponed verifier](status-of-a-postponed-verifier.md)
 - [A slow verifier gave its workers failures](slow-verifier-blamed-its-workers.md)
 - [A returning verifier stalled the run a second time](returning-verifier-stalled-the-run.md)
 - [A failover overlaps the refused attempts, and serves before the whole state is loaded](overlapped-failover.md)
