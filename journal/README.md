@@ -362,6 +362,10 @@ Superseded by [Muon with one rational function](rational-muon.md):
 
 ## Data and the held-out loss
 
+- [A shortened conversation lost its system message](shortened-conversation-lost-its-system-message.md)
+- [An interrupted `prepare-data --overwrite` left no token file](interrupted-overwrite-left-no-token-file.md)
+- [`evaluate --data` accepted another chat template, and parsed tokens like an earlier revision](evaluate-accepted-another-template.md)
+- [With many token files, a moved index ended the coordinator](moved-index-ended-the-coordinator.md)
 - [The last step got the data history of a discarded pin](last-step-had-the-data-of-a-discarded-pin.md)
 - [`NAME-valid.txt` was trained on beside `NAME-train.txt`](validation-text-was-trained-on.md)
 - [Distinct short replies counted as copies, and left no held-out loss](short-replies-counted-as-copies.md)

@@ -85,7 +85,6 @@ From reading the code, unless a run is named.
 - A rotation on an outdated copy uses that copy's members while no node answers.
 - A copy of an ended run's directory still issues invitations, with a warning, while no node of either phase answers.
 - Without file birth times, as on NFS, `chown -R` gives a local run new etcd keys.
-- With over 4,096 token files, moving an `.idx` ends a masked run's coordinator.
 - Spare embedding rows are not reset for new tokens if another tool wrote the token files.
 - With `click` 8.1.0, an invalid `--hours` is refused without its cause.
 - In a stage of 4, after a withheld upload, a worker with 8 kbit/s got the repetition although two fast peers were live: 20 s against 3 s. One seed, with a draw that prefers the slowest auditor. Two later runs of that kind took at most 1.6 s, against 0.9 s.
@@ -105,7 +104,4 @@ Model testers read these, and reproduced none:
 - A large stage now keeps two replicas, so a delayed `Plan` may be refused. The optimizer's lock does not span a stage's reload.
 - A postponed verifier stores second copies before an epoch records its location, which may be the owner's machine.
 - Of two short replies, one shared label is half of the endings, so distinct conversations on a shared passage may be omitted from the held-out loss.
-- After a revision with parsed special tokens, one with both conversations and unparsed text still parses them in `evaluate --data`.
-- With `--sequence-length` and a template like Mistral's, the cut removes the only copy of the system message. `evaluate --data` does not compare chat templates.
-- A signal between the deletion and the last rename of `prepare-data --overwrite` leaves neither token file.
 - A 7B verifier received 5.0 to 5.6 GB a step, against an estimate of 4.3 GB.

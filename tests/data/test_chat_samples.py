@@ -10,7 +10,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from stagewise.data import sources
 from stagewise.data.checks import check_data
 from stagewise.data.conversation_lengths import LengthLimit
 from stagewise.data.documents import ReadOptions
@@ -163,33 +162,34 @@ def replace_by_copy(path):
 
 
 @pytest.mark.parametrize(
-    ("change", "file_limit"),
+    "change",
     [
-        *(
-            (change, limit)
-            for change in (
-                lambda path: path.chmod(0o640),
-                lambda path: os.utime(path, (0, 0)),
-                lambda path: os.link(path, path.with_name("link")),
-                replace_by_copy,
-            )
-            for limit in (0, 1024)
-        ),
-        (lambda path: path.rename(path.with_name("moved")), 1024),
+        lambda path: path.chmod(0o640),
+        lambda path: os.utime(path, (0, 0)),
+        lambda path: os.link(path, path.with_name("link")),
+        replace_by_copy,
+        lambda path: path.rename(path.with_name("moved")),
+        os.unlink,
     ],
 )
-def test_index_with_the_same_content_stays_readable(tmp_path, monkeypatch, change, file_limit):
-    monkeypatch.setattr(sources, "raise_open_file_limit", lambda: file_limit)
+def test_index_with_the_same_content_stays_readable(tmp_path, change):
     path = write_megatron_file(tmp_path / "a.bin", [[key] * (key % 7 + 1) for key in range(300)])
     expected = read_pass(sampler := create_masked_sampler(path))
     change(path.with_suffix(".idx"))
     assert np.array_equal(read_pass(sampler), expected)
 
 
-@pytest.mark.parametrize("file_limit", [0, 1024])
+def test_index_holds_no_file_descriptor(tmp_path):
+    path = write_megatron_file(tmp_path / "a.bin", [[1, 2], [3]])
+    descriptor_count = len(os.listdir("/dev/fd"))
+    indices = [open_index(path) for _ in range(200)]
+    path.with_suffix(".idx").unlink()
+    assert len(os.listdir("/dev/fd")) < descriptor_count + 100
+    assert all(index.find_document_boundaries(0, 3).tolist() == [0, 2, 3] for index in indices)
+
+
 @pytest.mark.parametrize("is_truncated", [False, True])
-def test_overwritten_index_is_refused(tmp_path, monkeypatch, file_limit, is_truncated):
-    monkeypatch.setattr(sources, "raise_open_file_limit", lambda: file_limit)
+def test_overwritten_index_is_refused(tmp_path, is_truncated):
     documents = [[key] * (key % 7 + 1) for key in range(300)]
     index = write_megatron_file(tmp_path / "a.bin", documents).with_suffix(".idx")
     os.utime(index, (0, 0))

@@ -9,6 +9,7 @@ import transformers
 from tokenizers import AddedToken, decoders
 
 from stagewise.data import chat_template
+from stagewise.data.conversation_lengths import LengthLimit
 from stagewise.data.documents import ReadOptions
 from stagewise.data.errors import DataError
 from stagewise.data.preparation import prepare_token_file
@@ -58,7 +59,7 @@ def create_call(arguments=ARGUMENTS, name="forecast", **fields):
     return create_message("assistant", None, tool_calls=[call]) | fields
 
 
-def prepare_text(directory, template, *records, end_token=None, suffix=".jsonl"):
+def prepare_text(directory, template, *records, end_token=None, suffix=".jsonl", limit=None):
     """Return the text of all tokens and of the counted ones. A record may be only its messages."""
     tokenizer = write_chat_tokenizer(directory / "tokenizer", template)
     tokenizer.decoder = decoders.ByteLevel()
@@ -72,8 +73,8 @@ def prepare_text(directory, template, *records, end_token=None, suffix=".jsonl")
         parquet.write_table(pyarrow.Table.from_pylist(records), path)
     else:
         path.write_text("".join(json.dumps(record) + "\n" for record in records))
-    options = ReadOptions("chat", "messages")
-    prepare_token_file([path], options, load_tokenizer(str(directory / "tokenizer")), output)
+    arguments = ReadOptions("chat", "messages"), load_tokenizer(str(directory / "tokenizer"))
+    prepare_token_file([path], *arguments, output, length_limit=limit)
     tokens = open_token_file(output)
     return tuple(
         tokenizer.decode(get_token_ids(part).tolist(), skip_special_tokens=False)
@@ -127,6 +128,30 @@ def test_system_message_that_only_a_prompt_has_is_kept(tmp_path, ending, expecte
     )
     assert text == f"<s>a[/user]b</s><s>Be brief: c[/user]{expected}"
     assert counted == "b</s>" + expected.replace("[result]e[/result]", "")
+
+
+@pytest.mark.parametrize("condition", ["m is sameas last", "loop.last"])
+@pytest.mark.parametrize(
+    ("sequence_length", "expected"),
+    [(70, "<s>a[/user]b</s><s>Be brief: c[/user]d</s>"), (25, "<s>Be brief: a[/user]b</s>")],
+)
+def test_shortened_conversation_keeps_a_system_message_that_moves(
+    tmp_path, condition, sequence_length, expected
+):
+    """At 25 tokens, the second reply fits only without the system message."""
+    messages = [create_message("system", "Be brief"), *create_turns(*"abcde", "z" * 99)]
+    unfitting = [create_message("system", "z" * 99), *create_turns(*"abcd")]
+    template, limit = MOVING_TEMPLATE.replace("CONDITION", condition), LengthLimit(sequence_length)
+    assert prepare_text(tmp_path, template, messages, unfitting, limit=limit)[0] == expected
+    assert (limit.shortened_count, limit.omitted_count) == (1, 1)
+
+
+def test_shortened_conversation_ends_with_a_counted_reply(tmp_path):
+    messages = create_turns(*"abcdefg", "z" * 99)
+    messages[1]["weight"] = messages[5]["weight"] = 0
+    template = MOVING_TEMPLATE.replace("CONDITION", "false")
+    result = prepare_text(tmp_path, template, messages, limit=LengthLimit(70))
+    assert result == ("<s>a[/user]b</s><s>c[/user]d</s>", "d</s>")
 
 
 def test_text_after_the_last_question_does_not_shift_earlier_replies(tmp_path):

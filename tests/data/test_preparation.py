@@ -18,6 +18,7 @@ from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.data.token_files import open_token_file
 from stagewise.data.tokenizer import load_tokenizer
+from stagewise.files import rename_tree
 from tests.data.corpora import DOCUMENTS, create_config, write_tokenizer
 
 JSON_LINES = "".join(json.dumps({"id": 1, "text": text}) + "\n" for text in DOCUMENTS).encode()
@@ -248,3 +249,28 @@ def test_exported_tokenizer_has_its_end_token_beside_any_model(tmp_path, model_t
     assert exported.eos_token_id == tokenizer.end_token_id
     assert exported.bos_token == ("<|endoftext|>" if model_type else None)
     assert exported(DOCUMENTS[1]).input_ids == original.encode(DOCUMENTS[1]).ids
+
+
+@pytest.mark.parametrize("interrupted_suffix", preparation.TOKEN_FILE_SUFFIXES)
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_signal_during_an_overwrite_leaves_a_complete_token_file(
+    tmp_path, monkeypatch, interrupted_suffix, is_renamed
+):
+    (path := tmp_path / "corpus.jsonl").write_text('{"text": "old"}')
+    run_prepare_data(tmp_path, path)
+    path.write_bytes(JSON_LINES)
+
+    def rename_with_signal(source, destination):
+        is_interrupted = source.name.endswith(interrupted_suffix)
+        if is_renamed or not is_interrupted:
+            rename_tree(source, destination)
+        if is_interrupted:
+            monkeypatch.undo()
+            raise SystemExit(143)
+
+    monkeypatch.setattr(preparation, "rename_tree", rename_with_signal)
+    assert run_prepare_data(tmp_path, path, "--overwrite").exit_code == 143
+    output = tmp_path / "output" / "corpus.bin"
+    assert open_token_file(output).tobytes() == EXPECTED_BYTES
+    assert preparation.read_metadata(output).token_count == len(EXPECTED_BYTES)
+    assert len(list(output.parent.iterdir())) == 3

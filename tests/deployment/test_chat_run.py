@@ -13,8 +13,10 @@ from msgspec.structs import replace
 from stagewise.data.checks import count_known_tokens, describe_missing_part, find_run_tokenizer
 from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
+from stagewise.deployment.committed_model import _parses_special_tokens
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.model.labels import DOCUMENT_START_FLAG
+from stagewise.protocol.data_records import DataVersion
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.data.corpora import (
     CHAT_TEMPLATE,
@@ -113,6 +115,32 @@ def test_evaluate_gives_each_reply_its_whole_prompt(root):
     losses = compute_losses(export_model(root), prompt + tokenizer.encode("<answer> So</s>"))
     result = json.loads(evaluate_corpus(root, root / "other.bin"))
     assert result["validation_loss"] == pytest.approx(np.mean(losses[len(prompt) - 1 :]), rel=1e-5)
+
+
+def test_evaluate_refuses_conversations_with_another_chat_template(root):
+    write_conversations(path := root / "other.jsonl", [["Why", "So"]] * 9)
+    options = "--format=chat", "--tokenizer", root / "checkpoint", "-o", root / "other.bin"
+    invoke_command("prepare-data", path, *options)
+    assert "another chat template" in evaluate_corpus(root, root / "other.bin", expected_status=1)
+
+
+def test_evaluate_accepts_conversations_with_the_template_of_an_export(root):
+    invoke_command("export", root / "run", "-o", root / "model")
+    write_conversations(path := root / "other.jsonl", [["Why", "So"]] * 9)
+    options = "--format=chat", "--tokenizer", root / "model", "-o", root / "other.bin"
+    invoke_command("prepare-data", path, *options)
+    assert json.loads(evaluate_corpus(root, root / "other.bin"))["validation_loss"] > 0
+
+
+def test_only_a_revision_without_text_keeps_the_parsing_of_special_tokens(root):
+    config = RunDirectory(root / "run").read_config()
+    mixed = Sampler(config).version
+    data = replace(config.data, sources=config.data.sources[:1])
+    conversations = Sampler(replace(config, data=data)).version
+    parsed = DataVersion(0, "", 1, parses_special_tokens=True)
+    assert _parses_special_tokens([parsed, conversations])
+    assert not _parses_special_tokens([parsed, mixed])
+    assert not _parses_special_tokens([parsed, DataVersion(1, "", 1), conversations])
 
 
 def test_evaluate_gives_no_loss_without_a_counted_token(root):

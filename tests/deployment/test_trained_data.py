@@ -15,12 +15,10 @@ from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
-from stagewise.deployment import committed_model
 from stagewise.deployment.access.provisioning import provision_run
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.deployment.phases.lineage import read_lineage
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.data_records import DataVersion
 from tests.cluster import (
     create_overrides,
     invoke_command,
@@ -398,13 +396,6 @@ def test_derived_run_without_a_record_of_its_lineage_has_no_held_out_loss(text_r
     assert not open_run_sampler(RunDirectory(tmp_path)).has_held_out_samples
     path.unlink()
     assert not open_run_sampler(RunDirectory(tmp_path)).has_held_out_samples
-
-
-def test_revision_with_conversations_keeps_the_parsing_of_special_tokens():
-    parsed, plain = (DataVersion(0, "", 1, parses_special_tokens=item) for item in (True, False))
-    conversations = DataVersion(1, "", 1, chat_template_hashes=("a",))
-    assert committed_model._parses_special_tokens([parsed, conversations])
-    assert not committed_model._parses_special_tokens([parsed, plain, conversations])
 
 
 def test_hidden_size_without_a_checkable_codec_is_refused(tmp_path):

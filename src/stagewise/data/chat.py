@@ -17,9 +17,9 @@ from stagewise.data.chat_replies import (
     render_conversation,
 )
 from stagewise.data.chat_template import ChatTemplate, TemplateError
-from stagewise.data.conversations import Conversation
+from stagewise.data.conversations import Conversation, EncodedConversation
 from stagewise.data.errors import DataError
-from stagewise.data.tokenizer import EncodedBatch, HuggingFaceTokenizer, Tokenizer
+from stagewise.data.tokenizer import HuggingFaceTokenizer, Tokenizer
 from stagewise.model.labels import UNCOUNTED_FLAG
 
 TOKEN_TYPE = np.dtype("<i4")
@@ -63,17 +63,18 @@ class ChatEncoder:
         if unknown_id is not None:
             self._is_special[unknown_id] = False
 
-    def encode_conversations(self, conversations: Sequence[Conversation]) -> EncodedBatch:
+    def encode_conversations(
+        self, conversations: Sequence[Conversation]
+    ) -> list[EncodedConversation]:
         documents = list(map(self._render_conversation, conversations))
         texts = [document.text for document in documents]
         encodings = self._encoder.encode_batch(texts, add_special_tokens=False)
-        parts = [
+        return [
             self._flag_tokens(conversation, document, encoding)
             for conversation, document, encoding in zip(
                 conversations, documents, encodings, strict=True
             )
         ]
-        return EncodedBatch(np.concatenate(parts), list(map(len, parts)))
 
     def _render_conversation(self, conversation: Conversation) -> RenderedConversation:
         messages, tools = conversation.messages, conversation.tools
@@ -86,7 +87,7 @@ class ChatEncoder:
 
     def _flag_tokens(
         self, conversation: Conversation, document: RenderedConversation, encoding: Any
-    ) -> np.ndarray:
+    ) -> EncodedConversation:
         """A token counts if it overlaps a reply."""
         token_ids = np.array(encoding.ids, TOKEN_TYPE)
         if not self._has_literal_special_tokens(token_ids, document.text):
@@ -97,7 +98,7 @@ class ChatEncoder:
                     f"{conversation.location}: the tokenizer gives other special tokens than those "
                     "of the chat template. Remove their text from the messages."
                 )
-        tokens, offsets = token_ids | UNCOUNTED_FLAG, encoding.offsets
+        tokens, offsets, reply_ends = token_ids | UNCOUNTED_FLAG, encoding.offsets, []
         for start, stop in document.reply_ranges:
             first = bisect.bisect_right(offsets, start, key=lambda offset: offset[1])
             last = bisect.bisect_left(offsets, stop, key=lambda offset: offset[0])
@@ -105,7 +106,8 @@ class ChatEncoder:
             if self._is_special[token_ids[first]]:
                 first += document.text[start : offsets[first][1]].isspace()
             tokens[first:last] = token_ids[first:last]
-        return tokens
+            reply_ends.append(last - 1)
+        return EncodedConversation(tokens, reply_ends)
 
     def _has_literal_special_tokens(self, token_ids: np.ndarray, text: str) -> bool:
         expected = (self._special_ids[match] for match in self._special_pattern.findall(text))

@@ -1,14 +1,17 @@
 """Keeps each counted reply in one sample with the start of its conversation."""
 
+import bisect
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 
-from stagewise.data.conversations import Conversation
+from stagewise.data.conversations import Conversation, EncodedConversation
 from stagewise.data.errors import DataError
 from stagewise.data.tokenizer import EncodedBatch
-from stagewise.model.labels import mark_counted
+
+EncodeConversations = Callable[[list[Conversation]], list[EncodedConversation]]
 
 
 class LongestConversation(msgspec.Struct, frozen=True):
@@ -40,22 +43,30 @@ class LengthLimit:
     longest: LongestConversation | None = None
 
     def limit_batch(
-        self, conversations: list[Conversation], batch: EncodedBatch
+        self,
+        conversations: list[Conversation],
+        documents: list[EncodedConversation],
+        encode: EncodeConversations,
     ) -> tuple[list[Conversation], EncodedBatch]:
-        kept, parts = [], [batch.tokens[:0]]
-        documents = np.split(batch.tokens, np.cumsum(batch.lengths)[:-1])
-        for conversation, tokens in zip(conversations, documents, strict=True):
-            is_counted = np.append(mark_counted(tokens), False)
-            reply_ends = np.flatnonzero(is_counted[:-1] > is_counted[1:]).tolist()
-            if self.sequence_length and max(reply_ends, default=0) > self.sequence_length:
-                reply_ends = [end for end in reply_ends if end <= self.sequence_length]
-                if not reply_ends:
-                    self.omitted_count += 1
-                    continue
-                self.shortened_count += 1
-                tokens = tokens[: reply_ends[-1] + 1]
+        kept, parts = [], [documents[0].tokens[:0]]
+        for conversation, complete in zip(conversations, documents, strict=True):
+            if (document := self._shorten_conversation(conversation, complete, encode)) is None:
+                self.omitted_count += 1
+                continue
+            self.shortened_count += document is not complete
+            tokens, reply_ends = document
             if reply_ends and not (self.longest and self.longest.sequence_length >= reply_ends[-1]):
                 self.longest = LongestConversation(reply_ends[-1], conversation.location)
             kept.append(conversation)
             parts.append(tokens)
         return kept, EncodedBatch(np.concatenate(parts), list(map(len, parts[1:])))
+
+    def _shorten_conversation(
+        self, conversation: Conversation, document: EncodedConversation, encode: EncodeConversations
+    ) -> EncodedConversation | None:
+        """Render it again, because a template may put the system message in the last turn."""
+        while self.sequence_length and max(document.reply_ends, default=0) > self.sequence_length:
+            if not (reply_count := bisect.bisect_right(document.reply_ends, self.sequence_length)):
+                return None
+            (document,) = encode([conversation.limit_replies(reply_count)])
+        return document

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from stagewise.data.documents import (
     MAX_FRAGMENT_LENGTH,
     ReadOptions,
@@ -28,6 +30,21 @@ class Conversation(NamedTuple):
     character_count: int
     location: str = ""
     """The file and the line or row."""
+
+    def limit_replies(self, reply_count: int) -> "Conversation":
+        """Return the conversation up to the last of its first `reply_count` counted replies."""
+        indices = [
+            index
+            for index, message in enumerate(self.messages)
+            if message["role"] == "assistant" and message.get("weight") != 0
+        ]
+        return self._replace(messages=self.messages[: indices[reply_count - 1] + 1])
+
+
+class EncodedConversation(NamedTuple):
+    tokens: np.ndarray
+    reply_ends: list[int]
+    """The index of the last token of each counted reply."""
 
 
 def read_conversations(path: Path, options: ReadOptions) -> Iterator[Conversation]:

@@ -1,7 +1,7 @@
 """Reads the samples of a corpus on which a run is evaluated, but not trained."""
 
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -31,8 +31,12 @@ def read_evaluation_samples(
     config: RunConfig,
     recorded: DataVersion | None,
     find_tokenizer: Callable[[], Tokenizer | None],
+    trained: Sequence[DataVersion] = (),
 ) -> np.ndarray:
-    """Returns distinct samples from all of `path`. They do not depend on `training.seed`."""
+    """Returns distinct samples from all of `path`. They do not depend on `training.seed`.
+
+    `trained` has the revisions on which the weights have trained.
+    """
     sources, reader_version = (DataSource(path=path),), DataConfig().reader_version
     data = replace(
         config.data, sources=sources, validation_fraction=0, reader_version=reader_version
@@ -60,4 +64,14 @@ def read_evaluation_samples(
         check_conversation_lengths(config, sampler.sources[0].shards)
         if recorded is not None:
             check_tokenizer(recorded, sampler.version)
+        _check_chat_templates(path, sampler.version, [*trained, *filter(None, [recorded])])
         return sampler.get_samples(range(min(max_count, *sampler.count_training_samples())))
+
+
+def _check_chat_templates(path: str, corpus: DataVersion, versions: Sequence[DataVersion]) -> None:
+    hashes = {key for version in versions for key in version.chat_template_hashes}
+    if hashes and not hashes.issuperset(corpus.chat_template_hashes):
+        raise DataError(
+            f"{path} was prepared with another chat template than the run's conversations. Repeat "
+            "`stagewise prepare-data` with their --tokenizer, or with an export of the run."
+        )

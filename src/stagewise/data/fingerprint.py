@@ -51,7 +51,9 @@ def compute_data_version(config: RunConfig, splitters: list[SourceSplitter]) -> 
         sources=tuple(zip(source_ids, weights, strict=True)),
         validation_fraction=fraction,
         masks_documents=bool(suffix),
-        parses_special_tokens=any(item.parses_special_tokens for item in metadata),
+        parses_special_tokens=None
+        if all(shard.has_flags for shard in shards)
+        else any(item.parses_special_tokens for item in metadata),
         summaries=tuple(
             splitter.create_summary(source_id, hash_count)
             for splitter, source_id in zip(splitters, source_ids, strict=True)

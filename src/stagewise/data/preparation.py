@@ -8,7 +8,6 @@ import collections
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import starmap
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -34,6 +33,7 @@ METADATA_SUFFIX = ".meta.json"
 TOKEN_FILE_SUFFIXES = (METADATA_SUFFIX, ".idx", ".bin")
 """In the order in which the files are written."""
 Item = TypeVar("Item")
+Result = TypeVar("Result")
 
 
 class TokenFileMetadata(msgspec.Struct, frozen=True):
@@ -94,9 +94,9 @@ def encode_files(
 
 
 def _encode_batches(
-    batches: Iterable[list[Item]], encode_batch: Callable[[list[Item]], EncodedBatch]
-) -> Iterator[tuple[list[Item], EncodedBatch]]:
-    pending: collections.deque[tuple[list[Item], Future[EncodedBatch]]] = collections.deque()
+    batches: Iterable[list[Item]], encode_batch: Callable[[list[Item]], Result]
+) -> Iterator[tuple[list[Item], Result]]:
+    pending: collections.deque[tuple[list[Item], Future[Result]]] = collections.deque()
     with ThreadPoolExecutor(PENDING_BATCH_COUNT - 1) as executor:
         for batch in batches:
             pending.append((batch, executor.submit(encode_batch, batch)))
@@ -137,11 +137,19 @@ def prepare_token_file(
             msgspec.json.format(msgspec.json.encode(metadata)) + b"\n"
         )
         sync_tree(token_file.parent)
-        # The token file is removed first and renamed last, so it never has stale companions.
-        output_file.unlink(missing_ok=True)
-        for suffix in TOKEN_FILE_SUFFIXES:
-            rename_tree(token_file.with_suffix(suffix), output_file.with_suffix(suffix))
+        try:
+            _move_token_file(token_file, output_file)
+        finally:  # After a signal, the earlier token file may already be deleted.
+            _move_token_file(token_file, output_file)
     return metadata
+
+
+def _move_token_file(token_file: Path, output_file: Path) -> None:
+    """Idempotent. The `.bin` is removed first and renamed last, so it has no stale companions."""
+    for suffix in TOKEN_FILE_SUFFIXES:
+        if token_file.with_suffix(suffix).exists():
+            output_file.unlink(missing_ok=True)
+            rename_tree(token_file.with_suffix(suffix), output_file.with_suffix(suffix))
 
 
 def _write_conversations(
@@ -157,7 +165,8 @@ def _write_conversations(
     encoder = ChatEncoder(tokenizer)
     conversations = (item for path in paths for item in read_conversations(path, options))
     batches = _batch_items(conversations, lambda item: item.character_count)
-    encoded = starmap(limit.limit_batch, _encode_batches(batches, encoder.encode_conversations))
+    encode = encoder.encode_conversations
+    encoded = (limit.limit_batch(*pair, encode) for pair in _encode_batches(batches, encode))
     metadata = _write_tokens(encoded, tokenizer, token_file, on_progress, TOKEN_TYPE)
     return msgspec.structs.replace(
         metadata,

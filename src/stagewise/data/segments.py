@@ -70,7 +70,7 @@ def select_distinct_segments(segments: np.ndarray) -> np.ndarray:
 
 def _scan_shard(shard: Shard, min_length: int, key_limit: int) -> bytes:
     """Each chunk starts at a cut, so the result is independent of `CHUNK_TOKEN_COUNT`."""
-    shard, token_count, start = shard.map_index(), len(shard.tokens), 0
+    token_count, start = len(shard.tokens), 0
     chunk_length = max(CHUNK_TOKEN_COUNT, 4 * MAX_LENGTH_FACTOR * min_length)
     content = bytearray()
     sample = np.empty(0, np.uint64)

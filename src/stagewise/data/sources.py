@@ -136,9 +136,6 @@ class Shard:
             get_token_ids(tokens) if self.has_flags else tokens, self.name, vocabulary_size
         )
 
-    def map_index(self) -> "Shard":
-        return replace(self, index=self.index and self.index.create_mapped_copy())
-
     def find_document_boundaries(self, start: int, stop: int) -> np.ndarray:
         """See `MegatronIndex`. A shard without an index is one document."""
         if self.index is None:
@@ -206,10 +203,6 @@ def open_sources(config: RunConfig, text_token_files: TextTokenFiles) -> list[So
                     f"data.mask_documents = true, but {shard.name} has no document boundaries. Use "
                     "text, or token files with an .idx as `stagewise prepare-data` writes them."
                 )
-    # Each sample then reads an index. Its map outlasts a move, but holds a second descriptor.
-    shard_count = sum(len(item.shards) for item in sources)
-    if needs_document_masks(config, sources) and shard_count <= raise_open_file_limit() // 4:
-        return [replace(item, shards=list(map(Shard.map_index, item.shards))) for item in sources]
     return sources
 
 
@@ -301,7 +294,7 @@ def _tokenize_files(
     """The maps keep the deleted files readable."""
     with tempfile.TemporaryDirectory() as directory:
         prepare_token_file(files, options, tokenizer, path := Path(directory, "text.bin"))
-        return replace(_open_token_shard(path).map_index(), name=name, file=None)
+        return replace(_open_token_shard(path), name=name, file=None)
 
 
 @functools.cache

@@ -6,12 +6,14 @@ format records the token count, the file size must match it exactly.
 """
 
 import bisect
-import copy
+import ctypes
+import mmap
 import os
 import struct
 import tokenize
+import weakref
 from pathlib import Path
-from typing import Self
+from typing import BinaryIO
 
 import numpy as np
 from blake3 import blake3
@@ -38,14 +40,14 @@ PADDING_BLOCK_LENGTH = 4096
 
 
 class MegatronIndex:
-    """A `.idx` file. A map holds a file descriptor, so by default it lasts only for a call."""
+    """A `.idx` file. Its memory map outlasts a move or a deletion."""
 
     def __init__(self, path: Path) -> None:
-        self._path, self._status = path, path.stat()
-        self._content: np.ndarray | None = None
         self._hash: str | None = None
         with path.open("rb") as file:
-            header = file.read(MEGATRON_HEADER.size)
+            self._path, self._status = path, os.fstat(file.fileno())
+            self._content = _map_without_descriptor(file, self._status.st_size)
+        header = self._content[: MEGATRON_HEADER.size].tobytes()
         if len(header) < MEGATRON_HEADER.size or not header.startswith(MEGATRON_MAGIC):
             raise DataError(f"{path} is not a Megatron-LM index: it has no complete MMIDIDX header")
         _, version, dtype_code, sequence_count, entry_count = MEGATRON_HEADER.unpack(header)
@@ -58,24 +60,20 @@ class MegatronIndex:
         self._sequence_count, self._entry_count = sequence_count, entry_count
         self.token_count = 0
         if sequence_count:
-            lengths, byte_offsets, _ = self._split_content(self._map_file())
+            lengths, byte_offsets, _ = self._split_content()
             self.token_count = byte_offsets.item(-1) // self.dtype.itemsize + lengths.item(-1)
 
     def compute_hash(self) -> str:
         """Omits the byte offsets, which depend on the dtype."""
         if self._hash is None:
-            self._hash = self._hash_content(self._map_file(), self._status)
+            self._check_unmodified()
+            self._hash = self._hash_content(self._status)
         return self._hash
-
-    def create_mapped_copy(self) -> Self:
-        """Returns an index that keeps its map, so it is faster and outlasts a deletion."""
-        mapped = copy.copy(self)
-        mapped._content = np.asarray(self._map_file())
-        return mapped
 
     def find_document_boundaries(self, start: int, stop: int) -> np.ndarray:
         """Returns sorted token offsets, which include both ends of each document in the range."""
-        _, byte_offsets, first_sequences = self._split_content(self._map_file())
+        self._check_unmodified()
+        _, byte_offsets, first_sequences = self._split_content()
         # The arrays are unaligned, so `searchsorted` would copy them.
         low, high = (
             bisect.bisect_left(first_sequences, bisect.bisect_right(byte_offsets, offset))
@@ -86,28 +84,24 @@ class MegatronIndex:
         offsets = byte_offsets[indices] // self.dtype.itemsize
         return np.union1d(offsets.clip(0, self.token_count), [0, self.token_count])
 
-    def _map_file(self) -> np.ndarray:
+    def _check_unmodified(self) -> None:
         """Raises `DataError` if the boundaries have changed, but not for other file metadata."""
         try:
             status = self._path.stat()
-            content = np.memmap(self._path, "u1", "r") if self._content is None else self._content
-        except (OSError, ValueError) as error:  # An empty file gives `ValueError`.
-            if self._content is None:
-                raise DataError(f"{self._path} cannot be read any more: {error}") from error
-            return self._content
-        if content is self._content and not os.path.samestat(status, self._status):
-            return content  # The map has the original file.
+        except OSError:
+            return
+        if not os.path.samestat(status, self._status):
+            return  # The map has the original file.
         if get_change_marker(status) != get_change_marker(self._status):
             if status.st_size != self._status.st_size or (
-                self._hash and self._hash != self._hash_content(content, status)
+                self._hash and self._hash != self._hash_content(status)
             ):
                 raise DataError(f"{self._path} was modified while the run was reading it. Restart.")
             self._status = status
-        return content
 
-    def _hash_content(self, content: np.ndarray, status: os.stat_result) -> str:
+    def _hash_content(self, status: os.stat_result) -> str:
         def hash_arrays() -> bytes:
-            lengths, byte_offsets, first_sequences = self._split_content(content)
+            lengths, byte_offsets, first_sequences = self._split_content()
             sizes = lengths[:-1].astype(np.int64) * self.dtype.itemsize
             if (np.diff(byte_offsets) != sizes).any() or (np.diff(first_sequences) < 0).any():
                 raise DataError(
@@ -118,9 +112,9 @@ class MegatronIndex:
 
         return compute_cached_by_status(hash_arrays, status, "boundaries").hex()
 
-    def _split_content(self, content: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    def _split_content(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Returns the sequences' lengths and byte offsets, and each document's first sequence."""
-        content, count = content[MEGATRON_HEADER.size :], self._sequence_count
+        content, count = self._content[MEGATRON_HEADER.size :], self._sequence_count
         return (
             np.frombuffer(content, "<i4", count),
             np.frombuffer(content, "<i8", count, 4 * count),
@@ -230,3 +224,18 @@ def _map_tokens(path: Path, dtype: np.dtype, header_bytes: int, token_count: int
     if token_count == 0:
         return np.empty(0, dtype)
     return np.asarray(np.memmap(path, dtype, "r", offset=header_bytes, shape=(token_count,)))
+
+
+def _map_without_descriptor(file: BinaryIO, byte_count: int) -> np.ndarray:
+    """Before Python 3.13, `mmap.mmap` keeps a file descriptor, which counts toward the limit."""
+    if byte_count == 0:
+        return np.empty(0, np.uint8)
+    library, pointer, size = ctypes.CDLL(None, use_errno=True), ctypes.c_void_p, ctypes.c_size_t
+    library.mmap.argtypes = [pointer, size, *[ctypes.c_int] * 3, ctypes.c_int64]
+    library.mmap.restype, library.munmap.argtypes = pointer, [pointer, size]
+    address = library.mmap(None, byte_count, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)
+    if address == pointer(-1).value:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), file.name)
+    buffer = (ctypes.c_uint8 * byte_count).from_address(address)
+    weakref.finalize(buffer, library.munmap, address, byte_count).atexit = False
+    return np.frombuffer(memoryview(buffer).toreadonly(), np.uint8)

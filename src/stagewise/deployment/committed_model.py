@@ -134,7 +134,9 @@ class CommittedModel:
                 return load_tokenizer(tokenizer.name, tokenizer.end_token_id, True)
             return tokenizer
 
-        return read_evaluation_samples(path, max_count, self.config, self._data, find_tokenizer)
+        return read_evaluation_samples(
+            path, max_count, self.config, self._data, find_tokenizer, self._trained
+        )
 
     def compute_validation_loss(
         self, sample_count: int = DEFAULT_SAMPLE_COUNT, device: str = "cpu"
@@ -316,8 +318,8 @@ def _fetch_weights(
 
 
 def _parses_special_tokens(versions: Sequence[DataVersion | None]) -> bool:
-    """The last version decides, unless it has conversations and may thus have no text."""
+    """The last version decides, unless it has only conversations."""
     for version in filter(None, reversed(versions)):
-        if version.parses_special_tokens or not version.chat_template_hashes:
+        if version.parses_special_tokens is not None:
             return version.parses_special_tokens
     return False

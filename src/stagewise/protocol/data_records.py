@@ -102,8 +102,9 @@ class DataVersion(msgspec.Struct, frozen=True):
     """Of the templates that rendered its conversations."""
     masks_documents: bool = False
     """The effective `data.mask_documents`. Releases up to 0.6.0 did not record it."""
-    parses_special_tokens: bool = False
-    """Whether any of its text was prepared with that option. Not recorded up to release 0.6.0."""
+    parses_special_tokens: bool | None = False
+    """Whether any of its text was prepared with that option, or None if it has only conversations.
+    Not recorded up to release 0.6.0."""
     released_fingerprints: tuple[str, ...] = ()
     """The values of `fingerprint + content_hash` that earlier releases give the same data."""
     content_hash: str = ""
