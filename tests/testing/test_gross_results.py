@@ -49,12 +49,16 @@ def assert_final_strike(result):
     assert [attacker.evidence.check for attacker in result.attackers] == ["gross"]
 
 
-@pytest.mark.parametrize(
-    "attack", [*GROSS_RESULTS, "noise,target=weight_gradient,sends_true_digests=true,stage=1"]
-)
+@pytest.mark.parametrize("attack", GROSS_RESULTS)
 def test_p4_attacker_that_stops_after_one_gross_result_is_evicted(attack):
     result = run_attacks([f"{attack},{ONE_TRY}"], *FOUR_WORKERS, start_step=6, attempt_limit=8)
     assert_final_strike(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a memory fault sends the same bytes")
+def test_p4_one_gross_result_with_the_true_digest_evicts():
+    attack = f"noise,target=weight_gradient,sends_true_digests=true,stage=1,{ONE_TRY}"
+    assert_final_strike(run_attacks([attack], *FOUR_WORKERS, start_step=6, attempt_limit=8))
 
 
 @pytest.mark.parametrize("attack", [GROSS_RESULTS[0], GROSS_RESULTS[2], GROSS_RESULTS[7]])
@@ -145,6 +149,9 @@ class ChangedWords:
 
 
 class ChangedOutputWords(ChangedWords):
+    """The checksum has the error too."""
+
+    sends_true_digests = False
     edit_activation = edit_loss = ChangedWords.change_words
 
 
@@ -225,23 +232,6 @@ def test_p9_memory_fault_of_a_trusted_node_evicts_no_late_worker(monkeypatch, ch
 
     monkeypatch.setattr(gross_results, "examine_upload", change_memory)
     assert run_late_upload("LateUpload") == {} and examined
-
-
-def test_p7_one_false_sample_does_not_evict_for_a_local_fault(monkeypatch):
-    """The other peers are too slow to answer."""
-    requests = []
-
-    async def fetch_false_sample(tasks, upload, offsets):
-        requests.append(upload)
-        return [bytes(len(offsets))]
-
-    monkeypatch.setattr(gross_results, "fetch_upload_samples", fetch_false_sample)
-    with create_harness(*FOUR_WORKERS, "training.microbatch_count=8") as harness:
-        harness.run_steps(2)
-        spec = parse_attack_spec(f"{__name__}:ChangedUploadWords,stage=1")
-        harness.cluster.list_workers(1)[0].start_attack(spec, {})
-        harness.run_steps(5)
-    assert requests and harness.totals.state.evictions == {}
 
 
 def test_upload_that_is_withheld_without_cause_gives_a_failure(monkeypatch):
@@ -455,22 +445,63 @@ def test_p4_incomplete_upload_of_noise_evicts(monkeypatch):
     assert_final_strike(result)
 
 
-class ReplacedOutput:
-    """Replaces one payload by zeros, after the worker's test."""
+class ReplacedPayload:
+    """Replaces a payload by zeros after the worker's test, `count_limit` times."""
 
     reviewer, tests_results, sends_true_digests = "honest", True, True
-    has_failed = False
+    is_single_target = True
 
-    def edit_activation(self, payloads, context):
-        if self.has_failed:
+    def __init__(self, count_limit=1):
+        self.remaining_count = count_limit
+
+    def replace_payload(self, payloads, context):
+        if not (self.remaining_count and payloads[0]):
             return payloads
-        self.has_failed = True
+        self.remaining_count -= 1
         return [bytes(len(payloads[0])), *payloads[1:]]
+
+    edit_activation = edit_loss = edit_input_gradient = edit_weight_gradient = replace_payload
+
+
+@pytest.mark.parametrize(
+    ("keys", "relay_count"),
+    [
+        ("target=activation,stage=1", 0),
+        ("target=input_gradient,stage=1", 1),
+        ("target=loss,stage=2", 0),
+        ("target=weight_gradient,stage=1", 0),
+    ],
+)
+def test_p9_fault_in_most_tokens_after_the_test_gives_one_strike(keys, relay_count):
+    overrides = "training.microbatch_count=8", f"local.relays_per_stage={relay_count}"
+    with create_harness(*FOUR_WORKERS, *overrides) as harness:
+        spec = parse_attack_spec(f"{__name__}:ReplacedPayload,{keys}")
+        harness.cluster.list_workers(spec.stage)[0].start_attack(spec, {})
+        harness.run_steps(4)
+    assert (max(harness.totals.strike_counts), harness.totals.state.evictions) == (1, {})
+
+
+@pytest.mark.parametrize("target", ["activation", "weight_gradient"])
+def test_p4_attacker_whose_results_contradict_their_hashes_is_evicted(target):
+    attack = f"{__name__}:ReplacedPayload,count_limit=1000,{target=!s},stage=1"
+    overrides = *FOUR_WORKERS, "training.microbatch_count=8"
+    assert_evicted_without_damage(run_attacks([attack], *overrides, start_step=0, attempt_limit=20))
+
+
+class ZerosOnBothBackEnds:
+    """A fault of the device that spares the small stage of the self-test."""
+
+    reviewer, tests_results, max_strike_count = "honest", True, 1
+    layout = None
+
+    def corrupt_activation(self, output, context):
+        self.layout = self.layout or context.layout
+        return output * (context.layout is not self.layout)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forger sends the same bytes")
-def test_p9_one_fault_in_most_tokens_of_a_hand_off_does_not_evict():
-    attack = f"{__name__}:ReplacedOutput,stage=1"
+def test_p9_equal_gross_fault_on_both_back_ends_does_not_evict():
+    attack = f"{__name__}:ZerosOnBothBackEnds,stage=1"
     result = run_attacks([attack], *FOUR_WORKERS, start_step=0, attempt_limit=2)
     assert not result.attempts_to_evict
 

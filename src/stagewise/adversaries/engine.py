@@ -40,7 +40,7 @@ from stagewise.protocol.worker import (
 from stagewise.worker.costs import PassCounter
 from stagewise.worker.engine import Engine
 from stagewise.worker.repetition import Repetition
-from stagewise.worker.results import format_results
+from stagewise.worker.results import format_results, split_by_task
 
 _Task = Forward | Backward | Upload
 
@@ -87,7 +87,7 @@ class AttackingEngine(Engine):
                 return self._forge_hand_offs(cast(Sequence[Forward | Backward], batch))
             case Upload():
                 return [self._forge_upload(request)]
-            case Audit(byte_selection=None):
+            case Audit(requests_hand_off=False):
                 return [self._forge_audit(request)]
             case FetchUpload(is_audited=False):
                 self._finish_upload(request.attempt, request.seed, request.offset + request.size)
@@ -97,17 +97,13 @@ class AttackingEngine(Engine):
         plain_tasks = [replace(task, result_format=ResultFormat.PAYLOAD) for task in tasks]
         replies = cast(list[Tensors], super().execute_batch(plain_tasks))
         results = [payload for reply in replies for payload in reply.payloads]
-        payloads, digests = map(iter, self._forge_results(tasks, results))
+        columns = (split_by_task(tasks, column) for column in self._forge_results(tasks, results))
         forged_replies = []
-        for task in tasks:
-            task_payloads, task_digests = (
-                list(itertools.islice(items, len(task.microbatches)))
-                for items in (payloads, digests)
-            )
-            if task.result_format == ResultFormat.DIGEST:
-                forged_replies.append(Tensors(task_digests))
-            else:
-                forged_replies.append(format_results(self.codecs, task, task_payloads))
+        for task, payloads, digests in zip(tasks, *columns, strict=True):
+            # With a true checksum, a forgery is never used. Only the honest program sends that.
+            if _requests_bytes(task) and not self._tests_results:
+                digests = list(map(compute_digest, payloads))
+            forged_replies.append(format_results(self.codecs, task, payloads, digests))
         return forged_replies
 
     def _forge_upload(self, request: Upload) -> WeightGradient:

@@ -38,6 +38,7 @@ MAX_TASK_SIZE = 32
 MAX_SHARE_SIZE = 2**31 - 1
 ShareSize = Annotated[int, msgspec.Meta(gt=0, le=MAX_SHARE_SIZE)]
 DIGEST_SIZE = 32
+CHECKSUM_SIZE = 8
 TRAINING_ACTIVITY = "training"
 FINISHED_ACTIVITY = "the run is finished"
 BACKWARD_PASS_COUNT = 3
@@ -62,6 +63,11 @@ def get_digest(payload: Payload) -> bytes:
 def compute_operand_digest(labels: bytes, *hand_off_digests: bytes) -> bytes:
     """`hand_off_digests` are those of the input and, for a backward pass, the output gradient."""
     return compute_digest(b"".join((*hand_off_digests, labels)))
+
+
+def compute_checksum(digests: list[bytes]) -> bytes:
+    """Return the `Tensors.checksum` of the results with `digests`."""
+    return compute_digest(b"".join(digests))[:CHECKSUM_SIZE]
 
 
 EMPTY_DIGEST = compute_digest(b"")
@@ -329,6 +335,9 @@ class Tensors(Message, frozen=True):
     """The reply to `Forward` and `Backward`: one result for each microbatch."""
 
     payloads: Annotated[list[bytes], msgspec.Meta(max_length=MAX_PAYLOAD_COUNT)]
+    checksum: bytes = b""
+    """Empty, or computed before the worker's test of the results. If they have changed since, the
+    reply is malformed: it is never used, and gives only an ordinary strike."""
 
     def get_payload_size(self) -> int:
         return sum(map(len, self.payloads))
@@ -430,8 +439,8 @@ class Audit(Message, Generic[Operand], frozen=True):
     0 starts a new sum."""
     upload_format: UploadFormat | None = None
     """If set, encode the sum, and release it."""
-    byte_selection: tuple[int, int] | None = None
-    """An offset and a stride. If set, the reply has only those bytes of the last result."""
+    requests_hand_off: bool = False
+    """If set, the reply has the bytes of the last output or input gradient, and no digests."""
 
     def get_payload_size(self) -> int:
         return self.operands.get_payload_size()
@@ -443,7 +452,7 @@ class Digests(Message, frozen=True):
     content: bytes
     """The digest of each output, then of each input gradient if the operands have output
     gradients, and then of the upload if the request has an `upload_format`. See also
-    `Audit.byte_selection`."""
+    `Audit.requests_hand_off`."""
 
 
 class OpenChannel(Message, frozen=True):

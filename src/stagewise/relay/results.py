@@ -11,6 +11,7 @@ from stagewise.protocol.worker import (
     Forward,
     ResultFormat,
     Tensors,
+    compute_checksum,
     compute_digest,
 )
 from stagewise.transport.host import Host
@@ -18,6 +19,7 @@ from stagewise.transport.inline import select_compute_host
 
 # The approximate cost of decoding and inspecting one value of a hand-off or an upload.
 MULTIPLICATIONS_PER_VALUE = 256
+WRONG_CHECKSUM_DETAIL = "its results did not have the checksum that it had sent"
 
 
 def select_hand_off_host(host: Host, codecs: StageCodecs) -> Host:
@@ -39,9 +41,11 @@ def decode_results(codecs: StageCodecs, request: Forward | Backward, reply: Tens
         return Results([], [], [], [], reply_size, str(error))
     if request.result_format is ResultFormat.DIGEST:
         return Results([*operands], [*payloads], payloads, [math.inf] * len(payloads), reply_size)
+    digests = list(map(compute_digest, payloads))
+    if reply.checksum and reply.checksum != compute_checksum(digests):
+        return Results([], [], [], [], reply_size, WRONG_CHECKSUM_DETAIL)
     codec = codecs.output if isinstance(request, Forward) else codecs.hand_off
     magnitudes = [float(codec.measure_magnitude(item)) if item else math.inf for item in payloads]
-    digests = list(map(compute_digest, payloads))
     return Results([*operands], [*payloads], digests, magnitudes, reply_size)
 
 

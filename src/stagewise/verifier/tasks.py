@@ -122,8 +122,7 @@ class StageTasks:
         self.hand_off_test, self.upload_test = HandOffTest(codecs, None), UploadTest(codecs, None)
         self.test_preparation: asyncio.Future[None] | None = None
         self.sample_count = 0
-        self.on_suspect_upload: Callable[[StageTasks, UploadClaim], None] = lambda *_: None
-        """Gets an upload that no vote decides: it is late, or contradicts its own digest."""
+        self.on_late_upload: Callable[[StageTasks, UploadClaim], None] = lambda *_: None
 
     async def wait_for_tests(self) -> None:
         if self.test_preparation is not None:
@@ -267,7 +266,7 @@ class StageTasks:
 
         def report_late_reply(reply: WeightGradient) -> None:
             if not self._is_probe and (claim := create_claim(reply)):
-                self.on_suspect_upload(self, claim)
+                self.on_late_upload(self, claim)
 
         cost = RequestCost(RequestKind.UPLOAD, reply_size=size)
         reply = await self.send_task(

@@ -8,7 +8,6 @@ See journal/shared-uploads.md and journal/replaced-senders.md.
 
 import asyncio
 import contextlib
-import dataclasses
 import math
 import mmap
 import statistics
@@ -59,7 +58,7 @@ class UploadTransfer:
         """The sender's worker ID of each part."""
         self._auditors: list[WorkerLink] = []
         self._has_changed = asyncio.Event()
-        self._is_running = self._is_complete = False
+        self._is_running = False
         self.expects_auditors = False
         """While it is set, the transfer outlasts a failure of `source`."""
         self.has_source_failed = False
@@ -107,7 +106,6 @@ class UploadTransfer:
                 self._requests.popitem()[0].cancel()
         if self._unassigned:
             return False
-        self._is_complete = True
         if await host.run_blocking(compute_digest, self._payload) != claim.digest:
             if all(worker_id == self._source.worker_id for worker_id, _ in self._received):
                 self._blame_senders({self._source.worker_id})
@@ -273,9 +271,6 @@ class UploadTransfer:
         return claim.origin if worker_id == claim.worker_id else claim.reviews[worker_id].origin
 
     def _blame_senders(self, worker_ids: set[int]) -> None:
-        tasks, claim = self._tasks, self._claim
         for worker_id in sorted(worker_ids):
             origin = self._get_origin(worker_id)
-            tasks.pool.strikes.add_strike(worker_id, origin, "malformed", WRONG_DIGEST_DETAIL)
-        if self._is_complete and worker_ids == {claim.worker_id}:
-            tasks.on_suspect_upload(tasks, dataclasses.replace(claim, payload=self._payload))
+            self._tasks.pool.strikes.add_strike(worker_id, origin, "malformed", WRONG_DIGEST_DETAIL)

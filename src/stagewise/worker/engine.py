@@ -7,6 +7,7 @@ See journal/repeated-computation.md.
 
 Any worker does the same for a result that `detection.gross` finds: for a hand-off, on the reference
 back end. It holds back the bytes of such an upload until peers have confirmed its digest.
+It hashes each result before that test, so that the verifier notices any later change.
 """
 
 import itertools
@@ -57,7 +58,7 @@ from stagewise.worker.memory import count_min_device_sums, count_offloaded_sums
 from stagewise.worker.partial_sums import evict_sum
 from stagewise.worker.repetition import MAX_BATCH_TOKEN_COUNT, Repetition
 from stagewise.worker.replicas import ReplicaStore
-from stagewise.worker.results import create_codecs, format_results
+from stagewise.worker.results import create_codecs, format_results, split_by_task
 from stagewise.worker.self_test import SelfTest
 from stagewise.worker.uploads import AuditedUploads
 
@@ -255,19 +256,16 @@ class Engine:
         self, tasks: Sequence[Forward | Backward], results: list[bytes]
     ) -> list[Tensors]:
         keys = [key for task in tasks for key in task.microbatches]
+        digests = list(map(compute_digest, results))
         if indices := self._find_gross_results(tasks[0], keys, results):
             task = replace(tasks[0], microbatches=[keys[index] for index in indices])
-            digests = [compute_digest(results[index]) for index in indices]
-            self._verify_results([task], digests, is_gross=True)
+            self._verify_results([task], [digests[index] for index in indices], is_gross=True)
         if self._strike_count:
-            self._verify_results(tasks, list(map(compute_digest, results)))
+            self._verify_results(tasks, digests)
         for task in tasks:
             self._get_attempt(task.attempt).verify_operands(task)
-        remaining = iter(results)
-        return [
-            format_results(self.codecs, task, [next(remaining) for _ in task.microbatches])
-            for task in tasks
-        ]
+        columns = split_by_task(tasks, results), split_by_task(tasks, digests)
+        return [format_results(self.codecs, *row) for row in zip(tasks, *columns, strict=True)]
 
     def _find_gross_results(
         self, task: Forward | Backward, keys: list[int], results: list[bytes]
@@ -362,15 +360,12 @@ class Engine:
         is_summing = (is_summed and not repetition.defers_sum) or request.upload_format is not None
         self._load_weights(repetition.executor, request.replica_hash, is_summing, is_second)
         outputs, input_gradients = repetition.run_passes(request.operands, is_summed)
-        digests, result = [*outputs, *input_gradients], memoryview(repetition.last_result)
+        digests = [*outputs, *input_gradients]
         if request.upload_format is not None:
             upload = repetition.compute_upload(request.upload_format)
             self._audited_uploads.add_upload(request.attempt, request.upload_format.seed, upload)
-            digests, result = [*digests, upload.digest], upload.payload
-        if request.byte_selection is None:
-            return digests
-        offset, stride = request.byte_selection
-        return [bytes(result[offset::stride])]
+            digests.append(upload.digest)
+        return [repetition.last_result] if request.requests_hand_off else digests
 
     def _create_repetition(self) -> Repetition:
         return Repetition(self._executor.create_sibling(), self.codecs, self.counter)

@@ -13,7 +13,7 @@ from stagewise.protocol.worker import (
     ResultFormat,
     Tensors,
     UploadFormat,
-    compute_digest,
+    compute_checksum,
 )
 
 
@@ -54,9 +54,17 @@ def compute_upload(
     return codecs.get_gradient_codec(upload_format.codec).encode(gradient, upload_format.seed)
 
 
-def format_results(codecs: StageCodecs, task: Forward | Backward, results: list[bytes]) -> Tensors:
+def split_by_task(tasks: Sequence[Forward | Backward], items: list[bytes]) -> list[list[bytes]]:
+    """`items` has one element for each microbatch of `tasks`."""
+    remaining = iter(items)
+    return [[next(remaining) for _ in task.microbatches] for task in tasks]
+
+
+def format_results(
+    codecs: StageCodecs, task: Forward | Backward, results: list[bytes], digests: list[bytes]
+) -> Tensors:
     if task.result_format == ResultFormat.DIGEST:
-        return Tensors(list(map(compute_digest, results)))
+        return Tensors(digests)
     if task.result_format == ResultFormat.RESIDUAL and codecs.residual is not None:
-        return Tensors(codecs.residual.compress(results, task.get_hand_offs()))
-    return Tensors(results)
+        results = codecs.residual.compress(results, task.get_hand_offs())
+    return Tensors(results, compute_checksum(digests))

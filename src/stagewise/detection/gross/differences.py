@@ -1,7 +1,7 @@
-"""Compares a gross result with the true one, to tell a forgery from a local fault.
+"""Compares a gross hand-off with the true one, to tell a forgery from a local fault.
 
-Memory can change after a worker's test. And if the true result is gross, so is one with a small
-error. See journal/gross-results-are-compared-with-true-ones.md.
+If the true result is gross, so is one with a small error.
+See journal/gross-results-are-compared-with-true-ones.md.
 """
 
 from collections.abc import Callable, Sequence
@@ -10,7 +10,7 @@ import numpy as np
 from torch import Tensor
 
 MAX_FAULTY_FRACTION = 0.25
-"""Of a hand-off's tokens, or of an upload's bytes."""
+"""Of a hand-off's tokens."""
 MAX_RELATIVE_TOKEN_ERROR = 0.1
 MAX_FAULTY_WORD_COUNT = 8
 """In a short sequence, this many 32-bit words can exceed `MAX_FAULTY_FRACTION`."""
@@ -31,11 +31,6 @@ def has_widespread_errors(decode: Decoder, payload: bytes, true_payload: bytes |
     right_fraction = (errors <= MAX_RELATIVE_TOKEN_ERROR * norms).mean()
     word_count = len(np.unique(np.flatnonzero(_compare_bytes(payload, true_payload)) // 4))
     return bool(1 - right_fraction > MAX_FAULTY_FRACTION and word_count > MAX_FAULTY_WORD_COUNT)
-
-
-def has_widespread_changes(sample: bytes, true_sample: bytes) -> bool:
-    """The samples have the bytes of two uploads at the same offsets."""
-    return bool(_compare_bytes(sample, true_sample).mean() > MAX_FAULTY_FRACTION)
 
 
 def _decode_tokens(decode: Decoder, payload: bytes) -> np.ndarray:

@@ -84,7 +84,7 @@ class ResultRecorder:
             return [claim, *self._describe_transfer(key, reply.payload)]
         if isinstance(task, FetchUpload) and isinstance(reply, WeightGradient):
             return self._describe_transfer((task.attempt, task.seed), reply.payload)
-        if isinstance(task, Audit) and isinstance(reply, Digests) and not task.byte_selection:
+        if isinstance(task, Audit) and isinstance(reply, Digests) and not task.requests_hand_off:
             return [self._describe_audit(task, reply.content)]
         if isinstance(task, TakeOver) and isinstance(reply, Done):
             passes = self._shares[task.attempt]

@@ -10,7 +10,7 @@ import numpy as np
 import torch
 
 from stagewise.detection.gross import VERIFIER_TOLERANCE
-from stagewise.detection.gross.differences import has_widespread_changes, has_widespread_errors
+from stagewise.detection.gross.differences import has_widespread_errors
 from stagewise.detection.gross.hand_offs import HandOffTest
 from stagewise.detection.gross.limits import FeatureSamples, create_untrained_limits
 from stagewise.detection.gross.uploads import UploadTest, hash_share
@@ -18,7 +18,7 @@ from stagewise.protocol.payloads import get_content
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import Operands, compute_digest
 from stagewise.relay.store import RelayError
-from stagewise.verifier.audits.true_results import fetch_true_hand_off, fetch_upload_samples
+from stagewise.verifier.audits.true_results import fetch_true_hand_off
 from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.upload_transfer import UploadTransfer
@@ -29,7 +29,6 @@ SAMPLES_PER_ATTEMPT = 8
 GROSS_UPLOAD_DETAIL = (
     "its weight gradient did not fit its hand-offs; the released program withholds such a result"
 )
-UPLOAD_SAMPLE_SIZE = 1024
 ZERO_PREFIX_SIZE = 16
 """In every codec, an upload of zeros starts with this many zero bytes."""
 
@@ -38,7 +37,7 @@ def prepare_tests(tasks: StageTasks, replica: Replica) -> None:
     """Give `tasks` the limits of its attempt, and the parts of `replica` that the tests need."""
     layout, number = tasks.codecs.layout, tasks.attempt.number
     is_untrained = layout.model.checkpoint is None and replica.version == 0
-    tasks.on_suspect_upload = examine_upload
+    tasks.on_late_upload = examine_upload
     for direction in Direction:
         tasks.limits[direction] = _get_samples(tasks, direction).compute_limits(number)
         if is_untrained and not (layout.is_last or tasks.limits[direction]):
@@ -135,8 +134,8 @@ async def _examine_upload(tasks: StageTasks, upload: UploadClaim, can_fetch: boo
         is_complete = await _complete_payload(tasks, upload, can_fetch)
         if not (is_complete and await _is_upload_gross(tasks, upload, VERIFIER_TOLERANCE)):
             return
-        is_tested = await tasks.host.run_blocking(compute_digest, upload.payload) == upload.digest
-        if is_tested or await _is_upload_replaced(tasks, upload):
+        # Bytes that contradict their digest may have changed after the worker's test.
+        if await tasks.host.run_blocking(compute_digest, upload.payload) == upload.digest:
             evict_claimant(tasks, upload, GROSS_UPLOAD_DETAIL)
 
 
@@ -169,17 +168,6 @@ async def _is_upload_gross(tasks: StageTasks, upload: UploadClaim, tolerance: fl
         return is_gross if is_same_test else None
 
     return await tasks.host.run_blocking(run_test)
-
-
-async def _is_upload_replaced(tasks: StageTasks, upload: UploadClaim) -> bool:
-    """The bytes contradict their digest. One flipped bit does too, and can change every scale."""
-    stride = len(upload.payload) // UPLOAD_SAMPLE_SIZE | 1  # An odd one visits each byte of a word.
-    offset = tasks.host.random.randrange(stride)
-    sample, offsets = bytes(upload.payload[offset::stride]), range(len(upload.payload))
-    true_samples = await fetch_upload_samples(tasks, upload, offsets[offset::stride])
-    opponent_count = sum(has_widespread_changes(sample, item) for item in true_samples)
-    # No digest covers a sample, so the opponents must be a quorum, which includes an honest worker.
-    return opponent_count >= max(2, tasks.pool.quorum.size, len(true_samples) // 2 + 1)
 
 
 async def _fetch_payloads(
