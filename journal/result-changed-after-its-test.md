@@ -18,13 +18,9 @@ It could always get that outcome, one ordinary strike, with a payload of the wro
 
 **Cost.**
 
-- A reply grows by 10 bytes, and a worker hashes each hand-off once: HASH_MS ms for 1.6 MB on one core. The verifier already did.
+- A reply grows by 10 bytes, and a worker hashes each hand-off once: 0.5 ms for 1.6 MB on one core. The verifier already did.
 - An attacker that sends one upload of noise with the true digest, and then stops, now keeps one strike and stays (`one_gross_result_with_the_true_digest`). No fix exists: an honest worker whose stored upload is overwritten sends the same messages.
   If it continues, its third strike evicts it (`contradict_their_hashes`). It could already stay by omitting the last part.
-
-## Measurements
-
-MEASUREMENTS
 
 ## Rejected
 

@@ -29,7 +29,7 @@ Four failed, and each of those asserted a behaviour that was removed on purpose.
 
 | Test or checker | Verdict |
 |---|---|
-| `check_strikes` | Accepted a strike for a gross upload from any attacker. It now needs an upload after the attack's start, and an attack that can change results. That remains weaker than a contradicting digest, which such a strike does not have |
+| `check_strikes` | Accepted a strike for a gross upload from any attacker. It now needs an upload after the attack's start, and an attack that can change results. That remains weaker than a contradicting digest, which such a strike does not have. It has [since been made as strict](gross-strike-needed-no-wrong-digest.md) |
 | `commits_no_repeated_gradient` | Accepted every strike or eviction of an attacker. Now two other attackers must have agreed against it. It also failed in 1 of 5 runs, because an eviction came before the first commit; a history with an eviction may now have no step |
 | `stage_with_only_attackers_commits_nothing` | Allows fewer steps after an eviction, never more. A late eviction of three attackers of five is now an expected failure even if steps commit, as the known issue says |
 | `stall_of_noise_uploads` | Had disabled final strikes. It runs with and without them |
