@@ -158,6 +158,7 @@ Superseded by [Hash audits](hash-audits.md):
 - [A fault of several words in a gross hand-off evicted an honest worker](gross-results-are-compared-with-true-ones.md)
 - [A gross upload evicts without a vote](gross-uploads-are-withheld.md)
 - [Worker and verifier could disagree on a gross upload](upload-test-differed-between-machines.md)
+- [A result that changed after its test evicted an honest worker](result-changed-after-its-test.md)
 - [An attacker gets no strike while a stage is diverged (not fixed)](no-strikes-during-a-divergence.md)
 - [Late and false evictions that remain](strikes-with-an-honest-twin.md)
 - [Three gaps around the last stage's early backward passes](early-backward-passes-and-rerouting.md)
@@ -747,6 +748,7 @@ Up to release 0.5.0:
 - [The fault matrix did not record one of its own outages](fault-matrix-hid-an-outage.md)
 - [Fault results of release 0.4.0](fault-results-of-0.4.0.md)
 - [Fault tests were weakened after failures](fault-tests-were-weakened.md)
+- [The history checker accepted a strike for an attacker's true upload](gross-strike-needed-no-wrong-digest.md)
 - [The closed-loop harness](harness.md)
 - [History checker and fault tests](history-checker.md)
 - [Honest runs with random configurations](honest-stress.md)
