@@ -58,6 +58,11 @@ def machines(ended):
     ended.kill_nodes()
 
 
+def list_abandon_options(phase):
+    """`reset_directory` replaces the ended run's directory with a copy."""
+    return "--abandon-phase", read_run_id(phase), "--abandon-from-copy"
+
+
 def reset_directory(path):
     shutil.rmtree(path, ignore_errors=True)
     shutil.copytree(path.parent / "saved" / path.name, path)
@@ -98,7 +103,7 @@ def test_next_phase_gets_the_bans_that_the_ended_ledger_lacks(machines, tmp_path
     assert not state.evictions
     machines.start_nodes()
     machines.wait_for_status(lambda status: status["is_current"] and status["leader_unix_time"])
-    options = "--from-run", operator, "--keep-workers", "--abandon-phase", read_run_id(second)
+    options = "--from-run", operator, "--keep-workers", *list_abandon_options(second)
     if source == "operator":
         reset_directory(operator)
         shutil.rmtree(second)
@@ -124,7 +129,7 @@ def test_next_phase_has_the_nodes_of_its_workers_and_no_staged_files(machines, t
     machines.wait_for_status(lambda status: status["is_current"] and status["leader_unix_time"])
     (staged := third / ".partial-killed/contents").mkdir(parents=True)
     write_json(third / "derivation.json", Derivation("", None, None, None, False))
-    options = "--workers-from", machines.operator, "--abandon-phase", read_run_id(root / "second")
+    options = "--workers-from", machines.operator, *list_abandon_options(root / "second")
     invoke_command("init", third, "--from-run", tmp_path / "trial", "--allow-outdated", *options)
     expected = RunDirectory(machines.operator).read_config().cluster
     assert RunDirectory(third).read_config().cluster == expected
@@ -133,7 +138,7 @@ def test_next_phase_has_the_nodes_of_its_workers_and_no_staged_files(machines, t
 
 def test_running_predecessor_shows_that_another_operator_has_replaced_a_phase(machines, tmp_path):
     def replace_phase(source, abandoned, name, *options):
-        options = "--keep-workers", "--abandon-phase", read_run_id(abandoned), *options
+        options = "--keep-workers", *list_abandon_options(abandoned), *options
         invoke_command("init", tmp_path / name, "--from-run", source, *options)
         return tmp_path / name
 

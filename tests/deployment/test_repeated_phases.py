@@ -8,7 +8,7 @@ import pytest
 
 from stagewise.deployment.access import provisioning
 from stagewise.deployment.phases import derived_run, succession
-from stagewise.deployment.phases.predecessor import Predecessor
+from stagewise.deployment.phases.predecessor import Predecessor, read_inheritance
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.inheritance import MAX_INHERITANCE_BYTES
 from tests.cluster import invoke_command, run_command
@@ -98,7 +98,12 @@ def test_ended_run_has_one_successor_and_issues_nothing(machines, monkeypatch):
 
     command = create_command(machines, "replacement")
     output = invoke_command(*command, "--allow-outdated", expected_status=1)
-    invoke_command(*command, *re.search(r"(--abandon-phase) (\w+)", output).groups())
+    options = re.search(r"(--abandon-phase) (\w+)", output).groups()
+    for source in (copy, shutil.copytree(first, root / "later-copy")):
+        other_command = *create_command(machines, "other", source), *options
+        assert "--abandon-from-copy" in invoke_command(*other_command, expected_status=1)
+    assert read_inheritance(RunDirectory(root / "winner"))
+    invoke_command(*command, *options)
     invoke_command("start", root / "winner", expected_status=1)
     invoke_command("init", root / "winner", expected_status=1)
 

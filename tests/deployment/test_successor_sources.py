@@ -98,7 +98,6 @@ def test_copy_of_an_abandoned_phase_does_not_start_without_its_predecessor(machi
         hidden.rename(machines.operator)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no source shows the change")
 def test_phase_that_another_operator_has_abandoned_does_not_start(machines):
     """The other operator's copy of the ended run's directory has recorded the replacement."""
     hidden = machines.operator.rename(machines.root / "elsewhere")
@@ -106,6 +105,7 @@ def test_phase_that_another_operator_has_abandoned_does_not_start(machines):
     try:
         with pytest.raises(DeploymentError):
             read_inheritance(RunDirectory(machines.root / "abandoned-copy"))
+        assert read_inheritance(RunDirectory(machines.root / "abandoned-copy"), True)
     finally:
         machines.operator.rename(machines.root / "outdated")
         hidden.rename(machines.operator)

@@ -68,6 +68,7 @@ from stagewise.deployment.phases.derived_run import (
 from stagewise.deployment.phases.lineage import read_lineage, store_lineage
 from stagewise.deployment.phases.predecessor import Predecessor, read_predecessor
 from stagewise.deployment.phases.succession import (
+    Abandonment,
     begin_succession,
     check_stage_count,
     complete_succession,
@@ -154,6 +155,13 @@ from stagewise.transport.peers import (
     help="Take the workers that were handed to this phase, which has never started.",
 )
 @click.option(
+    "--abandon-from-copy",
+    "allows_copy",
+    is_flag=True,
+    help="Accept --abandon-phase in a copy of the ended run's directory. First delete every "
+    "directory of that phase.",
+)
+@click.option(
     "--tokenizer",
     "tokenizer_name",
     help="With --from-run: its tokenizer with added tokens, for a larger model.vocabulary_size.",
@@ -170,6 +178,7 @@ def command(
     keeps_workers: bool,
     workers_from: Path | None,
     abandoned_id: str,
+    allows_copy: bool,
     tokenizer_name: str | None,
     allows_outdated: bool,
     added_verifiers: tuple[str, ...],
@@ -196,6 +205,7 @@ def command(
         if value and not from_run:
             raise click.UsageError(f"{option} needs --from-run.")
     run_directory = RunDirectory(directory)
+    abandonment = Abandonment(abandoned_id.lower(), allows_copy)
     workers_from = workers_from or (from_run if keeps_workers else None)
     if run_directory.has_ledger() and not run_directory.bundles_directory.exists():
         raise DeploymentError(f"{directory} holds a run that has started. Use a new directory.")
@@ -222,9 +232,7 @@ def command(
     if from_run:
         cluster = None
         if workers_from:
-            cluster = begin_succession(
-                RunDirectory(workers_from), run_directory, abandoned_id.lower()
-            )
+            cluster = begin_succession(RunDirectory(workers_from), run_directory, abandonment)
         own_file = run_directory.run_file if run_directory.run_file.exists() else None
         requested = read_explicit_values(own_file, ())
         requested |= read_explicit_values(run_file, overrides)
@@ -307,7 +315,7 @@ def command(
     store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
     if predecessor:
-        _take_over_workers(run_directory, predecessor, config, abandoned_id.lower())
+        _take_over_workers(run_directory, predecessor, config, abandonment)
     print_model_notes(config, metadata_location, is_started)
     print_requirements(config)
     click.echo(describe_collusion_risk(config))
@@ -323,12 +331,15 @@ def command(
 
 
 def _take_over_workers(
-    run_directory: RunDirectory, predecessor: Predecessor, config: RunConfig, abandoned_id: str
+    run_directory: RunDirectory,
+    predecessor: Predecessor,
+    config: RunConfig,
+    abandonment: Abandonment,
 ) -> None:
     """It follows every check of the settings and the data, so that a mistake ends no run."""
     from stagewise.deployment.run_data import prepare_sampler, publish_data
 
-    if (ended := end_predecessor(run_directory, predecessor, config, abandoned_id)) is None:
+    if (ended := end_predecessor(run_directory, predecessor, config, abandonment)) is None:
         return
     source = RunDirectory(Path(predecessor.directory))
     if not predecessor.inheritance and update_initial_weights(run_directory, source, ended, config):

@@ -14,7 +14,7 @@ from stagewise.deployment.run_directory import RunDirectory
     "--allow-outdated",
     "allows_outdated",
     is_flag=True,
-    help="Start a next phase although the ended run's directory is no longer at its path.",
+    help="Start a next phase although the ended run's directory has moved, or is a copy.",
 )
 def command(run_directory: RunDirectory, allows_outdated: bool) -> None:
     """Create the ledger of the new run in DIR. Waits up to a minute for a coordinator.

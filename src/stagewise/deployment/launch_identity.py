@@ -61,6 +61,11 @@ def is_launch_copy(directory: Path) -> bool:
     )
 
 
+def read_file_identity(path: Path) -> str:
+    """Return a value that a rename preserves, and that no copy of the files has."""
+    return f"{path.lstat().st_ino} {_read_creation_time(path)}"
+
+
 def _list_markers(directory: Path) -> list[Path]:
     return [path for path in directory.iterdir() if path.name.startswith(MARKER_PREFIX)]
 

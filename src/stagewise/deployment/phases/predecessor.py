@@ -8,7 +8,7 @@ import msgspec
 
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import open_ledger
-from stagewise.deployment.phases.successor import Successor, find_successor
+from stagewise.deployment.phases.successor import Successor, find_successor, read_source_identity
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.inheritance import decode_inheritance
@@ -35,6 +35,8 @@ class Predecessor(msgspec.Struct, frozen=True):
     """The `RunDirectory.read_copy_id` of the predecessor. Release 0.6.0 stored none."""
     abandoned_inheritances: tuple[bytes, ...] = ()
     """Of phases that never start. They can have bans that a restored predecessor lacks."""
+    source_identity: str = ""
+    """The `read_source_identity` of `directory`. Release 0.6.0 stored none."""
 
     def list_inheritances(self) -> tuple[bytes, ...]:
         return tuple(filter(None, (*self.abandoned_inheritances, self.inheritance)))
@@ -105,4 +107,14 @@ def _refuse_abandoned_phase(
         raise DeploymentError(
             f"this phase was abandoned, and the workers of run {predecessor_id} continue in run "
             f"{successor.run_id}. Use {directory}."
+        )
+    if (
+        predecessor.source_identity not in ("", read_source_identity(source))
+        and not allows_outdated
+    ):
+        raise DeploymentError(
+            f"{source.path} is a copy of the directory that handed over the workers of run "
+            f"{predecessor_id}, and only the original shows whether --abandon-phase has replaced "
+            "this phase. Run `stagewise start` beside the original, or pass --allow-outdated if "
+            "you know that no other phase has its workers."
         )

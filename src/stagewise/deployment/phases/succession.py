@@ -10,6 +10,7 @@ import logging
 import tempfile
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -33,6 +34,7 @@ from stagewise.deployment.phases.predecessor import Predecessor, read_predecesso
 from stagewise.deployment.phases.successor import (
     Successor,
     find_successor,
+    read_source_identity,
     read_successor,
     store_successor,
 )
@@ -49,8 +51,17 @@ from stagewise.transport.peers import select_members
 logger = logging.getLogger(__name__)
 
 
+class Abandonment(NamedTuple):
+    """The operator's request to take the workers from a phase that has never started."""
+
+    run_id: str
+    """Empty without such a request."""
+    allows_copy: bool
+    """The operator has deleted that phase's directories, so its `start` need not see this."""
+
+
 def begin_succession(
-    source: RunDirectory, run_directory: RunDirectory, abandoned_id: str
+    source: RunDirectory, run_directory: RunDirectory, abandonment: Abandonment
 ) -> ClusterConfig:
     """Check that `source` can hand over its workers, and note it in `run_directory`.
 
@@ -58,7 +69,7 @@ def begin_succession(
     """
     source.load_authority()
     state = _request_state(source)
-    _check_successor(source, state, "", abandoned_id)
+    _check_successor(source, state, "", abandonment)
     _check_inheritance_size(source)
     predecessor = Predecessor(
         str(source.path.resolve()),
@@ -66,6 +77,7 @@ def begin_succession(
         source_verifiers=_get_verifiers(source, state),
         source_settings_hash=state.settings_hash,
         source_copy_id=source.read_copy_id(),
+        source_identity=read_source_identity(source),
     )
     store_predecessor(run_directory, predecessor)
     # Each step that commits after the export costs a second one.
@@ -104,7 +116,10 @@ def keep_verifier_names(predecessor: Predecessor, verifiers: tuple[str, ...]) ->
 
 
 def end_predecessor(
-    run_directory: RunDirectory, predecessor: Predecessor, config: RunConfig, abandoned_id: str
+    run_directory: RunDirectory,
+    predecessor: Predecessor,
+    config: RunConfig,
+    abandonment: Abandonment,
 ) -> LedgerState | None:
     """Return its last state, or None if `complete_succession` has nothing left to do."""
     if predecessor.verifiers == config.cluster.verifiers:
@@ -119,7 +134,7 @@ def end_predecessor(
         return None
     if state.run_id != authority.predecessor_id:
         raise DeploymentError(f"{source.path} no longer holds run {authority.predecessor_id}.")
-    abandoned = _check_successor(source, state, authority.run_id, abandoned_id)
+    abandoned = _check_successor(source, state, authority.run_id, abandonment)
     exported = predecessor.source_verifiers, predecessor.source_settings_hash
     is_changed = any(exported) and exported != (_get_verifiers(source, state), state.settings_hash)
     if is_changed and state.succession is None:
@@ -149,7 +164,10 @@ def end_predecessor(
     replaced_id = state.succession.run_id if state.succession else ""
     request_change(source, EndRun(succession, replaced_id), Applied)
     path = str(run_directory.path.resolve())
-    store_successor(source, Successor(authority.run_id, path, replacement_count=count))
+    successor = Successor(
+        authority.run_id, path, replacement_count=count, source_identity=predecessor.source_identity
+    )
+    store_successor(source, successor)
     return _request_state(source)
 
 
@@ -195,7 +213,7 @@ def _get_verifiers(source: RunDirectory, state: LedgerState) -> tuple[str, ...]:
 
 
 def _check_successor(
-    source: RunDirectory, state: LedgerState, run_id: str, abandoned_id: str
+    source: RunDirectory, state: LedgerState, run_id: str, abandonment: Abandonment
 ) -> RunDirectory | None:
     """Refuse a second successor. Return the directory of the abandoned one, if that is known."""
     if (latest := find_successor(source, state)) is None:
@@ -209,12 +227,19 @@ def _check_successor(
                 other_id, directory = stored.run_id, candidate
     if other_id == run_id:
         return None
-    if is_started or other_id != abandoned_id:
+    if is_started or other_id != abandonment.run_id:
         alternative = "" if is_started else f" If it never started, add --abandon-phase {other_id}."
         raise DeploymentError(
             f"run {state.run_id} has handed its workers to run {other_id}, which may have evicted "
             f"some. Pass {directory.path if directory else 'the directory of that phase'} as "
             f"--workers-from.{alternative}"
+        )
+    handover = stored and (stored.run_id, stored.source_identity)
+    if handover != (other_id, read_source_identity(source)) and not abandonment.allows_copy:
+        raise DeploymentError(
+            f"{source.path} may not be the directory that handed the workers to run {other_id}, so "
+            "`stagewise start` could still start that phase. Use the original directory, or delete "
+            "every directory of that phase and add --abandon-from-copy."
         )
     return directory
 

@@ -7,7 +7,8 @@ from typing import Literal, TypeVar
 import msgspec
 
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.launch_identity import read_file_identity
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.records import Succession
 from stagewise.storage.errors import RunEndedError
@@ -24,9 +25,19 @@ class Successor(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
     replacement_count: int = 0
     """See `Succession.replacement_count`."""
+    source_identity: str = ""
+    """The `read_source_identity` of the directory that has handed over the workers."""
 
 
 Source = TypeVar("Source", bound=Succession | Successor)
+
+
+def read_source_identity(run_directory: RunDirectory) -> str:
+    """`start` and `--abandon-phase` exclude each other only if both use the same directory.
+
+    No command changes the entries of `credentials/`, so its `st_ctime_ns` can serve as birth time.
+    """
+    return read_file_identity(run_directory.get_credentials_directory(OPERATOR_NAME).parent)
 
 
 def store_successor(run_directory: RunDirectory, successor: Successor) -> None:
