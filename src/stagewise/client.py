@@ -97,7 +97,9 @@ class Run:
     @_wrap_request
     def get_status(self) -> RunStatus:
         """Return what `stagewise status --json` prints."""
-        return get_status_and_store_bans(self._directory)
+        status = get_status_and_store_bans(self._directory)
+        invitations.record_awaited_invitations(self._directory, status)
+        return status
 
     @_wrap_request
     def create_invitations(

@@ -99,3 +99,16 @@ def test_first_step_waits_for_half_of_the_invited_workers(tmp_path):
         assert status["committed_step_count"] == 0
         machines.start_worker("worker-2", lines[2])
         machines.wait_for_more_steps(1)
+
+
+def test_first_step_waits_for_invitations_that_no_leader_has_recorded(tmp_path):
+    with Machines(tmp_path, 1, "verification.min_live_workers=auto") as machines:
+        machines.start_run()
+        machines.kill_nodes("coordinator-0")
+        output = invoke_command("invite", machines.operator, "--count=6")
+        machines.start_nodes("coordinator-0")
+        machines.start_worker("worker", re.findall(r"stagewise1-\S+", output)[0])
+        operator, machines.operator = machines.operator, tmp_path / "coordinator-0"
+        machines.wait_for_status(lambda status: "1 of 15 have joined" in str(status))
+        machines.operator = operator
+        machines.wait_for_status(lambda status: "1 of 3 have joined" in str(status))

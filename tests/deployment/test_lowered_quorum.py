@@ -15,3 +15,8 @@ def test_derived_run_has_the_requested_quorum_after_launches_that_recorded_nothi
         derived = RunDirectory(tmp_path / f"derived-{index}")
         invoke_command("init", derived.path, "--from-run", tmp_path / "first")
         assert derived.read_config().verification.min_live_workers == "auto"
+        assert derived.read_config().scheduling.min_workers_per_stage == "auto"
+    for options, expected in [((), "auto"), (("--set=scheduling.min_workers_per_stage=5",), 5)]:
+        copied = RunDirectory(tmp_path / f"copied-{expected}")
+        invoke_command("init", copied.path, "--run-file", tmp_path / "first/run.toml", *options)
+        assert copied.read_config().scheduling.min_workers_per_stage == expected

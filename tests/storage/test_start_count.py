@@ -3,7 +3,7 @@
 import pytest
 
 from stagewise.config import RunConfig, SchedulingConfig, VerificationConfig
-from stagewise.protocol.records import InvitationBatch
+from stagewise.protocol.records import InvitationBatch, WorkerIdentity
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.start_count import compute_start_count
 
@@ -70,3 +70,13 @@ def test_invitations_that_name_a_stage_count_only_there():
     for stage_index in range(16):
         add_batch(ledger, 4 if stage_index else 400, stage_index=stage_index)
     assert compute_start_count(RunConfig(), ledger, 0.0) == 3
+
+
+def test_enrolment_outside_the_recorded_batches_gives_the_highest_count():
+    ledger, invitation_id = create_ledger(64), "ab" * 12
+    ledger.workers[0] = WorkerIdentity(0, 0, b"first", "worker-0-0", "local")
+    assert compute_start_count(RunConfig(), ledger, 0.0) == 2
+    ledger.workers[1] = WorkerIdentity(1, 0, b"second", invitation_id, "volunteer")
+    assert compute_start_count(RunConfig(), ledger, 0.0) == 15
+    ledger.invitation_batches[invitation_id] = InvitationBatch(0.0, "", (invitation_id,))
+    assert compute_start_count(RunConfig(), ledger, 0.0) == 2

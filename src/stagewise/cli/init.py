@@ -34,7 +34,10 @@ from stagewise.deployment.configuration.arguments import (
     resolve_arguments,
     withdraws_added_verifiers,
 )
-from stagewise.deployment.configuration.launch_settings import list_quorum_overrides
+from stagewise.deployment.configuration.launch_settings import (
+    list_quorum_overrides,
+    list_worker_count_overrides,
+)
 from stagewise.deployment.configuration.run_file import (
     list_explicit_keys,
     load_config,
@@ -251,7 +254,8 @@ def command(
             base = load_config(own_file, overrides=required, base=base)
     elif base:
         overrides = (*_list_model_edits(run_directory, base), *overrides)
-    own_overrides, overrides = overrides, (*list_quorum_overrides(run_file), *overrides)
+    reverted = *list_quorum_overrides(run_file), *list_worker_count_overrides(run_file)
+    own_overrides, overrides = overrides, (*reverted, *overrides)
     config = load_config(run_file, preset, overrides, base, is_started)
     if empty_keys := [key for key in LOOPBACK_HOSTS if not getattr(config.cluster, key)]:
         defaults = [format_addresses(key, LOOPBACK_HOSTS[key]) for key in empty_keys]

@@ -19,6 +19,7 @@ from stagewise.cli.formatting import (
 )
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.access.exclusions import get_status_and_store_bans
+from stagewise.deployment.access.invitations import record_awaited_invitations
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.eviction_text import format_time
 from stagewise.protocol.settings import REVISION_KEY
@@ -38,6 +39,7 @@ DIVERGENCE_REMEDY = (
 def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> None:
     """Show the progress of a run. If no coordinator leads, read the stored ledgers instead."""
     status = get_status_and_store_bans(run_directory)
+    record_awaited_invitations(run_directory, status)
     if as_json:
         click.echo(msgspec.json.encode(msgspec.structs.asdict(status)))
         return

@@ -1,5 +1,6 @@
 """The IDs of one `stagewise invite` form a hash chain, so that a set of them is small. Pure."""
 
+import re
 from collections.abc import Iterable, Iterator, Set
 
 from blake3 import blake3
@@ -8,6 +9,11 @@ ID_BYTES = 12
 
 IdRange = str | tuple[str, int]
 """One ID, or the first ID and the length of a part of a chain."""
+
+
+def is_chain_id(invitation_id: str) -> bool:
+    """Return False for the invitations of `local`, which have names and belong to no batch."""
+    return re.fullmatch(f"[0-9a-f]{{{2 * ID_BYTES}}}", invitation_id) is not None
 
 
 def iterate_id_chain(first_id: str, count: int) -> Iterator[str]:

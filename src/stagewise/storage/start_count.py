@@ -3,6 +3,7 @@
 from collections import Counter
 
 from stagewise.config import RunConfig
+from stagewise.protocol.invitation_ids import is_chain_id
 from stagewise.storage.ledger_contents import LedgerContents
 
 MAX_AUTO_START_COUNT = 15
@@ -20,9 +21,19 @@ def compute_start_count(config: RunConfig, ledger: LedgerContents, unix_time: fl
     values = {scheduling.min_workers_per_stage, config.verification.min_live_workers}
     if values != {"auto"} or ledger.inherited_members:
         return scheduling.min_worker_count
+    if _lacks_batch(ledger):
+        return MAX_AUTO_START_COUNT
     counts, stage_count = _count_invitations(ledger, unix_time), config.model.stage_count
     min_count = counts[None] // stage_count + min(counts[index] for index in range(stage_count))
     return max(1, min(min_count // 2, MAX_AUTO_START_COUNT))
+
+
+def _lacks_batch(ledger: LedgerContents) -> bool:
+    """An `invite` that reached no leader leaves a batch of unknown size outside `ledger`."""
+    unlisted_ids = {worker.invitation_id for worker in ledger.workers.values()}.difference(
+        *(batch.invitation_ids for batch in ledger.invitation_batches.values())
+    )
+    return any(map(is_chain_id, unlisted_ids))
 
 
 def _count_invitations(ledger: LedgerContents, unix_time: float) -> Counter[int | None]:

@@ -42,7 +42,7 @@ from stagewise.protocol.base import Done
 from stagewise.protocol.invitation_ids import ID_BYTES, iterate_id_chain
 from stagewise.protocol.invitations import RecordInvitations
 from stagewise.protocol.records import InvitationBatch
-from stagewise.protocol.status import RevokeInvitations
+from stagewise.protocol.status import RevokeInvitations, RunStatus
 from stagewise.storage.errors import RunEndedError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.invitation import (
@@ -150,6 +150,12 @@ def record_invitations(run_directory: RunDirectory, ledger: LedgerState | None =
             _append_batches(run_directory, ledger)
     except DeploymentError as error:
         _log_unrecorded_batches(run_directory, error)
+
+
+def record_awaited_invitations(run_directory: RunDirectory, status: RunStatus) -> None:
+    """Call `record_invitations` if the first step waits, which a missing batch can cause."""
+    if any("min_workers_per_stage" in stall.cause for stall in status.stalls):
+        record_invitations(run_directory)
 
 
 def copy_invitation_batches(
@@ -279,7 +285,8 @@ def _append_batches(run_directory: RunDirectory, ledger: LedgerState | None) -> 
 def _log_unrecorded_batches(run_directory: RunDirectory, error: Exception) -> None:
     logger.warning(
         "Warning: the ledger may lack invitations of %s (%s). They are valid, and other "
-        "operators see them after `stagewise start`, `resume` or `invitations` on it.",
+        "operators see them after `stagewise start`, `resume` or `invitations` on it. Until "
+        "then, the first step of the run may wait for more workers.",
         run_directory.path,
         error.details if isinstance(error, NoLeaderError) else error,
     )

@@ -129,6 +129,18 @@ def list_quorum_overrides(run_file: Path | None) -> list[str]:
     return [f"{QUORUM_KEY}={restored.verification.min_live_workers}"]
 
 
+def list_worker_count_overrides(run_file: Path | None) -> list[str]:
+    """Return the override that removes the `min_workers_per_stage` of a local run's `run_file`."""
+    if run_file is None:
+        return []
+    source = RunDirectory(run_file.parent)
+    if run_file != source.run_file or not source.is_local_run():
+        return []
+    config = source.read_config()
+    is_derived = config.scheduling.min_workers_per_stage == config.local.workers_per_stage
+    return [f"{WORKER_COUNT_KEY}=auto"] if is_derived else []
+
+
 def lower_quorum(settings: LaunchSettings, config: RunConfig) -> tuple[LaunchSettings, RunConfig]:
     """Let the workers of this launch commit. The operator trusts them, however few they are."""
     worker_count, verification = config.local.workers_per_stage, config.verification

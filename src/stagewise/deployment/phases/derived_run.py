@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig, DataConfig, ModelConfig, OptimizerConfig, RunConfig
 from stagewise.deployment.configuration.constraints import check_relations
-from stagewise.deployment.configuration.launch_settings import restore_quorum
+from stagewise.deployment.configuration.launch_settings import WORKER_COUNT_KEY, restore_quorum
 from stagewise.deployment.configuration.run_file import convert_settings, load_config
 from stagewise.deployment.configuration.run_update import replace_history
 from stagewise.deployment.configuration.settings import SettingError, format_value
@@ -97,7 +97,9 @@ def export_initial_weights(
     values = flatten_config(config)
     replaced = {key: values[key] for key in _list_automatic_keys(config)}
     automatic = (f"{key}=auto" for key in replaced)
-    config = load_config(overrides=[*overrides, *kept, *automatic], base=config)
+    # `local` replaces this setting with its own number of workers.
+    reverted = [f"{WORKER_COUNT_KEY}=auto"] if source.is_local_run() else []
+    config = load_config(overrides=[*overrides, *kept, *automatic, *reverted], base=config)
     # `state` can follow a rollback or an unpinning that has removed the exported step's periods.
     return DerivedRun(config, overrides, extend_lineage(source, model.state, step), replaced)
 
