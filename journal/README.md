@@ -221,6 +221,8 @@ Superseded by [One state machine for workers](worker-states.md):
 - [After turnover, fewer than a third of the members were a quorum](turnover-lowers-the-quorum.md)
 - [Past visitors raised a small stage's quorum above its workers](visitors-raise-the-quorum.md)
 - [The first step waited for invitations that nobody could use](start-count-includes-unusable-invitations.md)
+- [Unrecorded invitations let the first step begin with two workers](unrecorded-invitations-lowered-the-start-count.md)
+- [A deployment kept the start count of a local run](deployment-kept-a-local-start-count.md)
 - [Two colluders that moved into a stage were its quorum](moved-colluders-are-a-quorum.md)
 - [Colluders that returned during an attempt made a false majority](returning-members-are-a-majority.md)
 - [Two colluders that remained in a donor were its quorum](shrunken-donor-was-a-quorum.md)

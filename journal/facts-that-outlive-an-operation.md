@@ -58,10 +58,30 @@ It now completes the directory, and sets aside ledgers that no epoch has followe
 
 ### Bans in the workers' receipts
 
-This was designed, and not built. No wait is needed: while at most a third of a stage is hostile, each step needs an honest worker, and a verifier can admit that one only once the ledger has the bans of its receipt.
+This was designed, and only the prototype below was built. No wait is needed: while at most a third of a stage is hostile, each step needs an honest worker, and a verifier can admit that one only once the ledger has the bans of its receipt.
 
 - A ban must name an invitation, of 12 bytes, because the backup may lack the worker. A receipt has at most 160 bytes, and is overwritten each second without a sync, so it must fit one sector.
   Even in binary, that leaves room for about 29 bans. A run of 480 workers with a hostile tenth evicts 48, and one `revoke` can have 10,000 IDs. Attackers could push a ban out with further evictions.
 - All bans therefore need a second, synced file on each worker, a message that fills it, and an upload in parts, because a worker's frames are limited to 8 KiB.
 - The tag needs a key that outlasts a rotation. Otherwise a rotation after the loss of the machines would discard the bans. With such a key, a stolen bundle could evict any worker after any later restore.
 - An eviction in the last second before the loss, or while no honest worker is connected, still has no copy. The test is of that kind, so it would still fail.
+
+#### A prototype with a bitmap
+
+A later prototype avoided the 12 bytes a ban. Each receipt had one bit for each enrolment, in order, and a restored verifier refused the keys whose bits any receipt of an earlier history had set.
+It ran on separate processes, once for each case, with one verifier, an honest worker, an evicted one and a quorum of one. No ledger survived.
+
+| Case | The evicted worker |
+|---|---|
+| The honest worker rejoins first | Refused |
+| The evicted worker rejoins first | Commits |
+| The honest worker was offline during the eviction | Commits |
+| The evicted worker had joined after the backup | Commits, because the backup cannot map its bit to a key |
+| The credentials were rotated before the restore | Commits, because the receipt's tag no longer verifies |
+
+A receipt of a restored run grew from 126 bytes to 185 with 480 enrolments, and to 382 with 2,048. The limit is 160.
+The second case needs the default quorum and a real eviction record, and the last two need the larger design above. The prototype was not kept.
+
+The third case has no fix. The backup, the bundles and the honest worker's files then precede the eviction, so they are the same with and without it, and the evicted worker can present its earlier files.
+Any rule that reads them admits the worker in both runs or in neither. Refusing every worker until the operator decides is the purpose of the pause after a restore.
+The only other way is to delay each eviction until further machines have stored it. Those could be lost too, and a stage whose honest workers are offline could then evict nobody.

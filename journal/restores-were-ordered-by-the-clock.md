@@ -26,3 +26,17 @@ Ranking an unused restore above any receipt that arrives was rejected: the disks
 
 `resume` could settle the order, if `my-run` has seen a higher history than the unused restore that it resumes. That was considered, and not built.
 The same command on the returned disks of an abandoned restore would outrank the history that followed, and `resume` is what an operator runs on a paused run. It would turn a stall that a second restore repairs into lost steps.
+
+## Two prototypes
+
+Each changed which receipts a mirror accepts. In the virtual cluster, three verifiers ran a restored ledger, and then got a receipt of a higher history.
+
+| Before the receipt, the nodes | Today | Ignore other histories | Ignore them while the mirror has run since its restore |
+|---|---|---|---|
+| kept running | Stall | Continue | Continue |
+| restarted | Stall | Continue | Stall |
+| were cut off for an hour | Stall | Continue | Continue |
+
+Each row stands for two runs with the same inputs. In one, this restore came last and its clock was behind, so it should continue. In the other, the operator has since restored the run elsewhere, so continuing forks it and omits confirmed steps and evictions.
+The first prototype forks the run when old disks return. The second uses the one fact that is not on a disk, but forks it when replaced machines reconnect, and still stalls after a restart.
+Both trade a visible stall under a wrong clock for a silent loss under correct ones, so neither was kept.

@@ -78,12 +78,10 @@ None has a reproduction or a test, and a later fix may cover some.
 
 From reading the code, unless a run is named.
 
-- Invitations that are issued one at a time, or while no coordinator leads, give a low `min_workers_per_stage`. A rotation lowers it only from the next `invite`.
+- Invitations that are issued one at a time give a low `min_workers_per_stage`. A rotation lowers it only from the next `invite`.
 - A neighbour that makes honest workers violators removes them from the draw, and an undisputed vote needs no majority.
 - Slow newcomers are no members, so they stop counting while they are absent or overdue.
 - Attackers may choose the donor of a move by going offline in the other stages.
-- A rotation on an outdated copy uses that copy's members while no node answers.
-- A copy of an ended run's directory still issues invitations, with a warning, while no node of either phase answers.
 - Without file birth times, as on NFS, `chown -R` gives a local run new etcd keys.
 - Spare embedding rows are not reset for new tokens if another tool wrote the token files.
 - With `click` 8.1.0, an invalid `--hours` is refused without its cause.

@@ -7,6 +7,7 @@ import pytest
 from stagewise.deployment.access.provisioning import provision_bundles
 from stagewise.deployment.backups.restore import _select_members
 from stagewise.deployment.members import MEMBERS_FILE_NAME, read_members, store_members
+from stagewise.deployment.phases.successor import Successor, store_successor
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.storage.files import read_state
@@ -105,6 +106,22 @@ def test_init_keeps_a_verifier_that_another_copy_has_added(tmp_path):
         output = tmp_path / f"restored-{name}"
         assert restore_members(backup, copy.get_bundle(name).path, output) == expected
     assert list(get_verifier_addresses(copy.read_config().cluster)) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no source shows the change")
+@pytest.mark.parametrize("command", ["rotate-credentials", "invite"])
+def test_outdated_copy_notices_a_change_while_no_node_answers(tmp_path, command):
+    with Machines(tmp_path, 1) as machines:
+        (operator := RunDirectory(machines.operator)).mark_started()
+        copy = RunDirectory(shutil.copytree(operator.path, tmp_path / "copy"))
+        if command == "invite":
+            store_successor(operator, Successor("next", str(tmp_path / "next")))
+            invoke_command(command, copy.path, expected_status=1)
+        else:
+            members = *machines.verifier_addresses, *reserve_addresses([], 1, machines)
+            store_members(operator, members)
+            invoke_command(command, copy.path)
+            assert copy.get_bundle("verifier-1").list_credential_names()
 
 
 def test_provisioning_an_outdated_run_file_keeps_the_confirmed_members(tmp_path):
