@@ -16,11 +16,19 @@ A change before the hash is seen by the test, and a change after it by the verif
 The checksum had been [rejected](flipped-bit-in-a-gross-result.md#rejected), because an attacker would send a wrong one. That overlooked what the attacker loses: its tensor then never enters the flow.
 It could always get that outcome, one ordinary strike, with a payload of the wrong size.
 
+**Non-finite results.** A fault that spares the self-test and overflows on both back ends gives the same result twice, the empty payload, which evicted too.
+The same argument applies: that payload is never used. It now gives an ordinary strike, as in 0.6.0. Non-finite bytes, which the honest program never sends, still evict at once.
+
 **Cost.**
 
 - A reply grows by 10 bytes, and a worker hashes each hand-off once: 0.5 ms for 1.6 MB on one core. The verifier already did.
 - An attacker that sends one upload of noise with the true digest, and then stops, now keeps one strike and stays (`one_gross_result_with_the_true_digest`). No fix exists: an honest worker whose stored upload is overwritten sends the same messages.
   If it continues, its third strike evicts it (`contradict_their_hashes`). It could already stay by omitting the last part.
+
+## Measurements
+
+On separate processes, with 3 stages of 4 workers for 14 steps, one worker's activation and another's upload became zeros after their tests. Each kept working with one strike.
+A third worker sent noise with a matching checksum, and was evicted in that step. That is one run.
 
 ## Rejected
 
@@ -34,8 +42,8 @@ It could always get that outcome, one ordinary strike, with a payload of the wro
 
 ## Open
 
-- **The same gross bits on both back ends** still evict at once (`equal_gross_fault_on_both_back_ends`). The fault must hit the pass, spare the self-test, and hit the repetition with an identical result, so it depends on the data or the shape.
-  Zeros or non-finite values from a bad region of device memory could do that. Uploads are not affected, since a gross one is withheld.
+- **The same finite, gross hand-off on both back ends** still evicts at once (`equal_gross_fault_on_both_back_ends[0]`). The fault must hit the pass, spare the self-test, and hit the repetition with an identical result, so it depends on the data or the shape.
+  Zeros from a bad region of device memory could do that. Uploads are not affected, since a gross one is withheld.
 - Three late evictions were examined again, by reading, and have no small fix:
 
 | Test | Obstacle |
@@ -44,4 +52,4 @@ It could always get that outcome, one ordinary strike, with a payload of the wro
 | `upload_after_its_attempt` | The test needs the share's hand-offs. Fetching them whenever an upload is overdue puts the traffic on the verifier that relays exist to remove |
 | `noise_in_the_later_channels` | The reference of an end stage is its embedding or head. All channels are a copy of that table for each open attempt, and an attacker avoids any public subset |
 
-**Tests.** `fault_in_most_tokens` and `contradict_their_hashes` in `tests/testing/test_gross_results.py`. `one_false_sample` was deleted with the samples.
+**Tests.** `fault_in_most_tokens`, `contradict_their_hashes` and `both_back_ends` in `tests/testing/test_gross_results.py`. `one_false_sample` was deleted with the samples.

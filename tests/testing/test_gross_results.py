@@ -488,22 +488,31 @@ def test_p4_attacker_whose_results_contradict_their_hashes_is_evicted(target):
     assert_evicted_without_damage(run_attacks([attack], *overrides, start_step=0, attempt_limit=20))
 
 
-class ZerosOnBothBackEnds:
-    """A fault of the device that spares the small stage of the self-test."""
+class FaultOnBothBackEnds:
+    """Multiplies activations by `factor`, except in the small stage of the self-test."""
 
-    reviewer, tests_results, max_strike_count = "honest", True, 1
-    layout = None
+    reviewer, tests_results, checks_results, max_strike_count = "honest", True, True, 1
+
+    def __init__(self, factor):
+        self.factor, self.layout = float(factor), None
 
     def corrupt_activation(self, output, context):
         self.layout = self.layout or context.layout
-        return output * (context.layout is not self.layout)
+        return output * self.factor if context.layout is self.layout else output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forger sends the same bytes")
-def test_p9_equal_gross_fault_on_both_back_ends_does_not_evict():
-    attack = f"{__name__}:ZerosOnBothBackEnds,stage=1"
-    result = run_attacks([attack], *FOUR_WORKERS, start_step=0, attempt_limit=2)
-    assert not result.attempts_to_evict
+EQUALS_A_FORGERY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a forger sends the same bytes"
+)
+
+
+@pytest.mark.parametrize("factor", ["inf", pytest.param("0", marks=EQUALS_A_FORGERY)])
+def test_p9_equal_gross_fault_on_both_back_ends_gives_one_strike(factor):
+    with create_harness(*FOUR_WORKERS, "training.microbatch_count=8") as harness:
+        spec = parse_attack_spec(f"{__name__}:FaultOnBothBackEnds,factor={factor},stage=1")
+        harness.cluster.list_workers(1)[0].start_attack(spec, {})
+        harness.run_steps(4)
+    assert (max(harness.totals.strike_counts), harness.totals.state.evictions) == (1, {})
 
 
 RELAYS_RELEASE_HAND_OFFS = pytest.mark.xfail(

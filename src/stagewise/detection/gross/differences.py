@@ -20,9 +20,13 @@ Decoder = Callable[[Sequence[bytes]], Tensor]
 
 @np.errstate(all="ignore")
 def has_widespread_errors(decode: Decoder, payload: bytes, true_payload: bytes | None) -> bool:
-    """Without `true_payload`, only a result in which each token is zero or not finite has them."""
+    """Without `true_payload`, only a result in which each token is zero or not finite has them.
+
+    An empty `payload` has none. It is never used, and a faulty device can overflow on both back
+    ends, which gives equal results.
+    """
     if not payload:
-        return True
+        return False
     rows = _decode_tokens(decode, payload)
     if not true_payload:
         return not (rows.any(1) & np.isfinite(rows).all(1)).any()

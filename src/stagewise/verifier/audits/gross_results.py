@@ -93,7 +93,7 @@ async def evict_if_forged(tasks: StageTasks, work: WorkItem, direction: Directio
         payload, true_payload = (item and get_content(item) for item in payloads)
         is_forged = functools.partial(has_widespread_errors, codec.decode, payload or b"")
         if not await tasks.hand_off_host.run_blocking(is_forged, true_payload):
-            if true_payload is not None:
+            if true_payload is not None or not payload:
                 return
             true_payload = await fetch_true_hand_off(tasks, work, direction)
             if not await tasks.hand_off_host.run_blocking(is_forged, true_payload):
