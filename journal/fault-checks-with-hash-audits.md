@@ -42,3 +42,16 @@ The leader's 11 to 12 s are unexplained. Only the three short runs kept their lo
 
 A second script measured 3 stages of 6 workers without attackers, twice for each fault. The longest time between commits was 2.7 to 4.4 s after a verifier
 was killed or paused, 2.8 to 3.7 s after the leader was, and 0.5 to 0.7 s after a third of the workers were. Without a fault it was 0.6 s.
+
+## The longer gaps came from the load
+
+Release 0.5.0 and `881eede5` later ran alternately on an otherwise idle machine with 32 cores, three times each, with four scenarios at once.
+
+| Longest time between commits, s | 0.5.0 | `881eede5` |
+|---|---|---|
+| `etcd-leader-partition` | 3.0, 2.8, 2.6 | 3.3, 3.2, 3.2 |
+| `etcd-leader-kill` | 2.8, 2.8, 3.0 | 3.1, 3.3, 3.3 |
+| `etcd-verifier-kill` | 3.6, 3.7, 3.4 | 3.9, 3.9, 3.8 |
+| `etcd-worker-partition` | 0.8, 0.5, 0.5 | 0.8, 0.7, 0.9 |
+
+The gaps have grown by about 0.3 s, and not to 12 s. The later code repeats each microbatch on ten peers, which probably explains that. Release 0.6.0 itself was not in this comparison.
