@@ -7,3 +7,7 @@
 **Fix.** It counts if another name has the same prefix before `train`. My first version needed the whole name to match, and a second model tester passed it with shards, compression and `_dev`. The second looked only at a name's first such word, and a third tester passed it with `pre-training-valid.txt`. `test_text_file_beside_its_training_split_is_refused` has both cases.
 
 **Cost.** A source that named such a directory is now refused, and needs a pattern.
+
+**Later finds.** A fourth tester showed that `prepare-data` read `unit-test-train.jsonl` with `unit-test-valid.jsonl`, because both looked like evaluation data, and refused `web-dev-train.jsonl` beside `web-train.jsonl`.
+The last split's name in a file name now decides. `StoriesValid.txt` and `s_testset.jsonl` count too. `corpus_valid.txt` beside `corpus.txt` still looks like a title.
+The tests are `has_a_split_word` and `earlier_split_word`.

@@ -163,3 +163,21 @@ def test_mask_documents_needs_boundaries(tmp_path):
     config = create_config(write_nanogpt_file(tmp_path / "tokens.bin", range(1000)))
     with pytest.raises(DataError, match="has no document boundaries"):
         Sampler(replace(config, data=replace(config.data, mask_documents=True)))
+
+
+def test_tokens_that_only_the_settings_declare_are_those_of_transformers(tmp_path):
+    size = write_chat_tokenizer(tmp_path / "tokenizer").get_vocab_size()
+    settings = json.loads((file := tmp_path / "tokenizer/tokenizer_config.json").read_text())
+    declared = {
+        size + 1: {"content": "</think>", "rstrip": True, "special": False},
+        size: {"content": "<think>", "special": False},
+        1: {"content": "</s>", "special": True},
+    }
+    file.write_text(json.dumps(settings | {"added_tokens_decoder": declared}))
+    path = write_conversations(tmp_path / "chat.jsonl", [["a", "<think>b</think> c"]])
+    original = transformers.AutoTokenizer.from_pretrained(tmp_path / "tokenizer")
+    expected = original.apply_chat_template(json.loads(path.read_text())["messages"])["input_ids"]
+    assert get_token_ids(prepare_tokens(path)).tolist() == expected and size in expected
+    file.write_text(json.dumps(settings | {"added_tokens_decoder": {size: "<think>"}}))
+    with pytest.raises(DataError, match="invalid added_tokens_decoder"):
+        prepare_tokens(path)

@@ -5,11 +5,13 @@ import json
 import os
 import random
 import shutil
+import tracemalloc
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from stagewise.data import content_hash
 from stagewise.data.checks import check_data
 from stagewise.data.conversation_lengths import LengthLimit
 from stagewise.data.documents import ReadOptions
@@ -17,7 +19,12 @@ from stagewise.data.errors import DataError, NoHeldOutDataError
 from stagewise.data.positional_split import split_by_position
 from stagewise.data.preparation import prepare_token_file
 from stagewise.data.sampler import Sampler
-from stagewise.data.token_files import MEGATRON_HEADER, open_index, open_token_file
+from stagewise.data.token_files import (
+    MEGATRON_HEADER,
+    open_index,
+    open_token_file,
+    write_megatron_index,
+)
 from stagewise.data.tokenizer import load_tokenizer
 from stagewise.model.labels import UNCOUNTED_FLAG, get_token_ids, mark_counted
 from stagewise.protocol.data_records import Split
@@ -338,3 +345,30 @@ def test_index_with_a_flipped_bit_in_an_offset_is_refused(tmp_path):
     index.write_bytes(content)
     with pytest.raises(DataError, match=r"chat\.idx is damaged"):
         check_data(create_config(index.with_suffix(".bin"), sequence_length=128))
+
+
+def test_index_is_checked_in_little_memory_and_across_chunks(tmp_path):
+    index, count = tmp_path / "a.idx", 1 << 20
+    write_megatron_index(index, np.dtype("<u2"), np.ones(count, np.int32))
+    tracemalloc.start()
+    try:
+        open_index(index).compute_hash()
+        assert tracemalloc.get_traced_memory()[1] < 4 * count
+    finally:
+        tracemalloc.stop()
+    offsets = np.memmap(index, "<i8", "r+", MEGATRON_HEADER.size + 4 * count, count)
+    offsets[count // 2 :] += 2
+    offsets.flush()
+    with pytest.raises(DataError, match="is damaged"):
+        open_index(index).compute_hash()
+
+
+def test_index_whose_hash_release_0_6_0_has_cached_is_checked(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr(content_hash, "MIN_CACHED_BYTES", 0)
+    monkeypatch.setattr(content_hash, "MIN_CACHED_AGE_SECONDS", -60)
+    index = write_megatron_file(tmp_path / "a.bin", [[1, 2]] * 99).with_suffix(".idx")
+    index.write_bytes(index.read_bytes()[:-400] + bytes(400))
+    content_hash.compute_cached_by_status(lambda: bytes(32), index.stat(), "boundaries")
+    with pytest.raises(DataError, match="is damaged"):
+        open_index(index).compute_hash()

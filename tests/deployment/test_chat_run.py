@@ -10,6 +10,7 @@ import torch
 import transformers
 from msgspec.structs import replace
 
+from stagewise.config import DataSource
 from stagewise.data.checks import count_known_tokens, describe_missing_part, find_run_tokenizer
 from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
@@ -249,6 +250,31 @@ def test_text_does_not_end_with_the_token_that_ends_a_turn(root):
     trained = [Sampler(config).version]
     assert trained[0].end_token_ids == (1,)
     assert find_run_tokenizer(config, (), trained).end_token_id == 0
+
+
+def select_sources(root, names, revision):
+    config = RunDirectory(root / "run").read_config()
+    sources = tuple(DataSource(path=f"{root}/data/{name}.bin") for name in names)
+    return replace(config, data=replace(config.data, sources=sources, revision=revision))
+
+
+@pytest.mark.parametrize("has_checkpoint", [True, False])
+@pytest.mark.parametrize("names", [["text"], ["chat", "text"]])
+def test_text_keeps_its_end_token_after_a_revision_to_conversations(root, names, has_checkpoint):
+    configs = select_sources(root, names, 0), select_sources(root, ["chat"], 1)
+    trained, config = [Sampler(item).version for item in configs], configs[1]
+    if not has_checkpoint:
+        config = replace(config, model=replace(config.model, checkpoint=None))
+    assert [find_run_tokenizer(config, (), trained[:n]).end_token_id for n in (1, 2)] == [0, 0]
+
+
+@pytest.mark.parametrize("names", [["text", "chat"], ["chat", "text"]])
+def test_evaluate_masks_like_the_revision_of_the_step(root, names):
+    configs = [select_sources(root, [name], revision) for revision, name in enumerate(names)]
+    first, second = (Sampler(config).version for config in configs)
+    path = str(root / "data/text.bin")
+    samples = read_evaluation_samples(path, 4, configs[1], second, lambda: None, [first])
+    assert (samples & DOCUMENT_START_FLAG).any() == (names[0] == "chat")
 
 
 @pytest.mark.parametrize("is_mask_recorded", [True, False])

@@ -100,19 +100,38 @@ def find_run_tokenizer(
                 find_token_files(path, config.data.reader_version) for path in paths
             )
             return None if has_token_files else ByteTokenizer()
-        default = load_tokenizer(metadata[0].tokenizer, metadata[0].end_token_id)
+        end_token_id = None if metadata[0].counted_token_count else metadata[0].end_token_id
+        default = load_tokenizer(metadata[0].tokenizer, end_token_id)
     candidates = itertools.chain([default], _load_data_tokenizers(metadata, default))
     tokenizer = next(
         (item for item in candidates if not describe_missing_part(config, trained, item)), default
     )
-    text_ids = [item.end_token_id for item in metadata if not item.counted_token_count]
-    end_token_ids = (trained[-1].end_token_ids if trained else ()) or text_ids
-    # The token that ends a turn of a conversation ends no text.
-    has_turns = len(text_ids) < len(metadata) or bool(trained and trained[-1].chat_template_hashes)
-    candidate_ids = (*text_ids, default.end_token_id, *(() if has_turns else end_token_ids))
-    preferred_ids = (key for key in candidate_ids if key in end_token_ids)
-    tokenizer.end_token_id = next(preferred_ids, default.end_token_id)
+    tokenizer.end_token_id = _select_text_end_token(config, metadata, trained, default.end_token_id)
     return tokenizer
+
+
+def _select_text_end_token(
+    config: RunConfig,
+    metadata: list[TokenFileMetadata],
+    trained: Sequence[DataVersion],
+    default_id: int,
+) -> int:
+    """The last revision with text decides. Its `end_token_ids` include those that end a turn."""
+    text_ids = [item.end_token_id for item in metadata if not item.counted_token_count]
+    turn_ids = {item.end_token_id for item in metadata if item.counted_token_count}
+    version = next((item for item in reversed(trained) if item.has_text), None)
+    if version is None or not version.end_token_ids:
+        return text_ids[0] if text_ids and (version or not trained) else default_id
+    recorded_ids = candidate_ids = list(version.end_token_ids)
+    # Releases up to 0.6.0 recorded no chat template.
+    if version.chat_template_hashes or (turn_ids and version.revision == config.data.revision):
+        turn_ids.update(key for item in trained if not item.has_text for key in item.end_token_ids)
+        is_turn_known = not turn_ids.isdisjoint(recorded_ids)
+        candidate_ids = [key for key in recorded_ids if is_turn_known and key not in turn_ids]
+    preferred_ids = (*text_ids, default_id, *candidate_ids)
+    return next(
+        (key for key in preferred_ids if key in (candidate_ids or recorded_ids)), default_id
+    )
 
 
 def has_conversations(config: RunConfig) -> bool:

@@ -17,7 +17,8 @@ from stagewise.data.paths import (
 _SPLIT_NAMES = "val|valid|validation|test|eval|evaluation|held[-_]?out|hold[-_]?out"
 HELD_OUT_FILE_PATTERN = re.compile(rf"(?<![a-z])({_SPLIT_NAMES})(?![a-z])")
 HELD_OUT_NAME_PATTERN = re.compile(rf"({_SPLIT_NAMES}|dev)([-_]?(set|data|split|\d.*))?")
-SPLIT_PATTERN = re.compile(rf"(?<![a-z])(?:(train|training)|{_SPLIT_NAMES}|dev)(?![a-z])")
+SPLIT_PATTERN = re.compile(rf"(?<![a-z])(?:(train|training)|{_SPLIT_NAMES}|dev)(?:set)?(?![a-z])")
+WORD_START_PATTERN = re.compile(r"(?<=[a-z])(?=[A-Z])")
 DESCRIPTION_FILE_PATTERN = re.compile(r"readme.*|licen[cs]e.*|merges\.txt|vocab\.txt|.*\.json")
 
 
@@ -34,6 +35,8 @@ def check_mixed_splits(path: str, files: list[Path]) -> None:
     """Unlike `check_evaluation_data`, accepts a directory that has only evaluation data."""
     names = _list_relative_names(path, files)
     held_out = _list_held_out_names(names)
+    if len(held_out) == len(names):  # A word such as `test` may be part of the corpus's name.
+        held_out = list(itertools.filterfalse(_is_training_file, names))
     if held_out and (other := min(set(names).difference(held_out), default=None)):
         raise DataError(
             f"{path} contains both {held_out[0]}, which appears to be evaluation data, and "
@@ -95,14 +98,27 @@ def _list_relative_names(path: str, files: list[Path]) -> list[Path]:
 
 def _list_held_out_names(names: list[Path]) -> list[Path]:
     """A split's name also counts after a prefix that precedes `train` in another name."""
-    matches = [list(SPLIT_PATTERN.finditer(str(name).lower())) for name in names]
+    matches = [_find_split_words(str(name)) for name in names]
     prefixes = {item.string[: item.start()] for items in matches for item in items if item[1]}
     return [
         name
-        for name, items in zip(names, matches, strict=True)
+        for name in names
         if _is_held_out(name)
-        or any(not item[1] and item.string[: item.start()] in prefixes for item in items)
+        or any(
+            not item[1] and item.string[: item.start()] in prefixes
+            for item in _find_split_words(str(name.parent if _is_training_file(name) else name))
+        )
     ]
+
+
+def _find_split_words(text: str) -> list[re.Match[str]]:
+    """Group 1 matches only a training split."""
+    return list(SPLIT_PATTERN.finditer(WORD_START_PATTERN.sub("_", text).lower()))
+
+
+def _is_training_file(name: Path) -> bool:
+    """The last split's name in the file name decides, as in `web-dev-train.txt`."""
+    return any(item[1] for item in _find_split_words(name.name)[-1:])
 
 
 def _is_held_out(name: Path) -> bool:

@@ -46,6 +46,8 @@ def read_evaluation_samples(
         data.mask_documents == "auto"
         and (bool(recorded and recorded.masks_documents) or has_conversations(config))
     )
+    if trained and trained[-1].is_complete and trained[-1].revision != data.revision:
+        is_masked, data = trained[-1].masks_documents, replace(data, mask_documents="auto")
     config, token_files = replace(config, data=data, training=TrainingConfig()), {}
     check_mixed_splits(path, check_source_files(path, config))
     with tempfile.TemporaryDirectory() as directory:

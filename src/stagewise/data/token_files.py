@@ -32,6 +32,7 @@ MEGATRON_MAGIC = b"MMIDIDX\x00\x00"
 MEGATRON_HEADER = struct.Struct("<9sQBQQ")
 """Magic number, version, dtype code, sequence count, length of the document index."""
 MEGATRON_DTYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2"}
+CHECK_ENTRY_COUNT = 1 << 16
 
 LITGPT_MAGIC = b"LITPKDS"
 LITGPT_HEADER = struct.Struct("<7sQBQ")
@@ -102,15 +103,19 @@ class MegatronIndex:
     def _hash_content(self, status: os.stat_result) -> str:
         def hash_arrays() -> bytes:
             lengths, byte_offsets, first_sequences = self._split_content()
-            sizes = lengths[:-1].astype(np.int64) * self.dtype.itemsize
-            if (np.diff(byte_offsets) != sizes).any() or (np.diff(first_sequences) < 0).any():
-                raise DataError(
-                    f"{self._path} is damaged: its offsets do not match its lengths, or its table "
-                    "of documents decreases. Copy or prepare the file again."
-                )
+            for start in range(0, max(len(lengths), len(first_sequences)), CHECK_ENTRY_COUNT):
+                part = slice(start, start + CHECK_ENTRY_COUNT + 1)
+                sizes = lengths[part][:-1].astype(np.int64) * self.dtype.itemsize
+                has_gap = (np.diff(byte_offsets[part]) != sizes).any()
+                if has_gap or (np.diff(first_sequences[part]) < 0).any():
+                    raise DataError(
+                        f"{self._path} is damaged: its offsets do not match its lengths, or its "
+                        "table of documents decreases. Copy or prepare the file again."
+                    )
             return blake3(lengths.view("u1").data).update(first_sequences.view("u1").data).digest()
 
-        return compute_cached_by_status(hash_arrays, status, "boundaries").hex()
+        # Releases up to 0.6.0 cached unchecked results as "boundaries".
+        return compute_cached_by_status(hash_arrays, status, "checked-boundaries").hex()
 
     def _split_content(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Returns the sequences' lengths and byte offsets, and each document's first sequence."""

@@ -35,6 +35,7 @@ COMPANION_FILE_NAMES = (
     "generation_config.json",
 )
 OVERRIDING_KEYS = ("auto_map", "add_bos_token", "add_eos_token", "add_prefix_space", "from_slow")
+ADDED_TOKEN_FLAGS = ("single_word", "lstrip", "rstrip", "normalized", "special")
 CONTEXT_WORD = "a"
 WORD_END_PATTERN = re.compile(r"[^\W_](?=[\W_])|\S(?=\s)")
 """Inside a run of digits or spaces, a boundary depends on the distance from the run's start, which
@@ -330,9 +331,29 @@ def _open_tokenizer_file(location: str) -> Any:
     if path is None:
         raise DataError(f"{location} is not a directory or hub model with a {TOKENIZER_FILE_NAME}")
     try:
-        return tokenizers.Tokenizer.from_str(path.read_text(encoding="utf-8-sig"))
+        tokenizer = tokenizers.Tokenizer.from_str(path.read_text(encoding="utf-8-sig"))
     except Exception as error:  # The library raises the base class for every parse error.
         raise DataError(f"{path} is not a valid tokenizer: {error}") from error
+    _add_declared_tokens(tokenizer, location)
+    return tokenizer
+
+
+def _add_declared_tokens(tokenizer: Any, location: str) -> None:
+    """Like `transformers`, adds the tokens that only `tokenizer_config.json` has."""
+    import tokenizers
+
+    settings = read_model_json(location, "tokenizer_config.json") or {}
+    known = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
+    try:
+        declared = settings.get("added_tokens_decoder") or {}
+        for entry in (declared[key] for key in sorted(declared, key=int)):
+            if entry["content"] not in known:
+                flags = {name: entry[name] for name in ADDED_TOKEN_FLAGS if name in entry}
+                tokenizer.add_tokens([tokenizers.AddedToken(entry["content"], **flags)])
+    except (KeyError, TypeError, ValueError) as error:
+        raise DataError(
+            f"the tokenizer_config.json of {location} has an invalid added_tokens_decoder: {error}"
+        ) from error
 
 
 def _hide_special_pieces(tokenizer: Any) -> Any:

@@ -320,6 +320,6 @@ def _fetch_weights(
 def _parses_special_tokens(versions: Sequence[DataVersion | None]) -> bool:
     """The last version decides, unless it has only conversations."""
     for version in filter(None, reversed(versions)):
-        if version.parses_special_tokens is not None:
-            return version.parses_special_tokens
+        if version.has_text:
+            return bool(version.parses_special_tokens)
     return False

@@ -118,6 +118,10 @@ class DataVersion(msgspec.Struct, frozen=True):
         return self.tokenizer_fingerprint or self.earlier_tokenizer_fingerprint
 
     @property
+    def has_text(self) -> bool:
+        return self.parses_special_tokens is not None
+
+    @property
     def is_complete(self) -> bool:
         """Whether it has the fields that releases up to 0.6.0 did not record."""
         return bool(self.summaries) and self.summaries[0].max_checked_key is not None
