@@ -548,6 +548,7 @@ Up to release 0.5.0:
 - [A copy of a restored ledger counted as a discarded history](restored-copy-discarded-itself.md)
 - [A restore, a next phase or a rotation used other verifiers than the ledger had](restores-dropped-to-one-machine.md)
 - [`status` showed an eviction without a leader, and did not store it](status-stored-no-ban-without-a-leader.md)
+- [`resume` recorded a verifier's eviction as the operator's](resume-replaced-the-evidence.md)
 - [A trial's backup lowered the deployment's quorum](trial-lowered-the-deployments-quorum.md)
 - [A second restore silently omitted a revocation](restore-silently-omitted-a-revocation.md)
 - [A copy of a restored node kept the write-ahead log of the discarded history](restored-copy-kept-a-stale-wal.md)

@@ -155,9 +155,12 @@ def test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes(tmp_p
         for _ in range(2):
             machines.wait_for_status(lambda s: s["workers"] and (is_standby or s["is_current"]))
         assert len(list(machines.operator.glob("exclusions/*"))) == 1
+        (path,) = machines.operator.glob("exclusions/*")
+        path.write_text(path.read_text().replace(f'"{OPERATOR_CHECK}"', '"gross"'))
         machines.operator = machines.operator.rename(tmp_path / "elsewhere")
         restore_deployment(machines, tmp_path / "backups/monday")
         assert "Repeated evictions: 1" in invoke_command("resume", machines.operator)
+        assert machines.get_status()["workers"][0]["evidence"]["check"] == "gross"
 
 
 def test_ended_run_stays_ended_and_gets_the_evictions_of_its_successor(tmp_path):

@@ -43,6 +43,7 @@ from stagewise.protocol.status import (
     EvictWorker,
     GetStatus,
     RemoveVerifiers,
+    RepeatEviction,
     RequestRollback,
     RevokeInvitations,
     RunStatus,
@@ -446,6 +447,8 @@ def _is_permanent_error(error: BaseException) -> bool:
 async def _evict_worker(leader: Leader, state: LedgerState, request: EvictWorker) -> Done:
     step = state.committed_step_count
     evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, request.reason)
+    if isinstance(request, RepeatEviction):
+        evidence = request.evidence
     if request.worker_id not in state.carried_evictions:
         with _convert_ledger_errors():
             await leader.strikes.record_evictions([EvictionDecision(request.worker_id, evidence)])

@@ -226,6 +226,12 @@ class EvictWorker(Message, frozen=True):
     reason: str
 
 
+class RepeatEviction(EvictWorker, frozen=True):
+    """An `EvictWorker` that a restore has discarded. The record gets the original `evidence`."""
+
+    evidence: Evidence
+
+
 class ChangeSettings(Message, frozen=True):
     """Operator to coordinator: record settings of a higher revision. The reply is `Applied`."""
 

@@ -36,7 +36,7 @@ from stagewise.protocol.records import (
     Revocation,
     WorkerIdentity,
 )
-from stagewise.protocol.status import EvictWorker, RevokeInvitations, RunStatus
+from stagewise.protocol.status import RepeatEviction, RevokeInvitations, RunStatus
 from stagewise.storage.errors import StorageError
 from stagewise.storage.ledger_state import LedgerState
 
@@ -313,7 +313,8 @@ def repeat_exclusions(
         state = request_leader_state(run_directory)  # A worker may have joined before them.
     if decisions := bans.list_missing_evictions(state):
         for item in decisions:
-            call_leader(run_directory, EvictWorker(item.worker_id, item.evidence.detail), Done)
+            request = RepeatEviction(item.worker_id, item.evidence.detail, item.evidence)
+            call_leader(run_directory, request, Done)
         state = request_leader_state(run_directory)
     if (workers := state.list_conflicting_workers()) and not keeps_revoked_workers:
         raise DeploymentError("\n".join([*describe_conflicts(workers), CONFLICT_ADVICE]))
