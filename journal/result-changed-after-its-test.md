@@ -30,6 +30,16 @@ The same argument applies: that payload is never used. It now gives an ordinary 
 On separate processes, with 3 stages of 4 workers for 14 steps, one worker's activation and another's upload became zeros after their tests. Each kept working with one strike.
 A third worker sent noise with a matching checksum, and was evicted in that step. That is one run.
 
+The trials of device faults (`python -m benchmarks.faults.device_faults`) alter computations and arrays, and not encoded results, so they only show that nothing has regressed.
+The first two rows ran before the rule on empty payloads, which can only lower the last column.
+
+| Faults | With an effect | Wrong result sent | Evicted at once |
+|---|--:|--:|--:|
+| The six `DEVICE_FAULTS` and one bit of any array, after a strike | 3,150 | 0 | 0 |
+| The same without a strike | 3,150 | 2,248 | 0 |
+| Zero, constant, noisy, stale and doubled activations and uploads, without a strike | 1,000 | 818 | 0 |
+| The same error on both back ends, for 10% or 50% of the data, without a strike | 200 | 194 | 0 |
+
 ## Rejected
 
 | Option | Why |
