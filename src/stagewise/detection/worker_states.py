@@ -6,6 +6,7 @@
     UNVERIFIED  Pause    UNVERIFIED, with the shortest backoff, unless it has paused recently
     UNVERIFIED  Slowdown The same, but a few may follow each other
     any         Excuse   The same, with the shortest backoff
+    any         Outage   The same, with the backoff that it had before that failure
     UNVERIFIED  Pass     PROBATION after a recent strike, else BACKOFF until it ends, else ACTIVE
 
 A `Pass` erases no strike, so an attacker gains nothing by alternating. Three strikes suffice,
@@ -67,6 +68,15 @@ class Strike(NamedTuple):
     """The result is gross, so no fault explains it. It counts as all remaining strikes."""
 
 
+class SharedOutage(NamedTuple):
+    """Most of the stage was lost together with the worker, so its failure was not its own."""
+
+    previous: WorkerRecord
+    """The record before that failure."""
+    backoff_end: int
+    """As that failure has set it. The backoff of a later one stays."""
+
+
 class Outcome(enum.Enum):
     """The events without arguments."""
 
@@ -82,7 +92,7 @@ class Outcome(enum.Enum):
     """That reply has a right result that the worker had to compute again, because it is gross."""
 
 
-Event = Strike | Outcome
+Event = Strike | SharedOutage | Outcome
 
 
 def get_state(record: WorkerRecord, attempt_number: int) -> State:
@@ -102,6 +112,10 @@ def apply_event(record: WorkerRecord, event: Event, attempt_number: int) -> Work
             return record
         case _, Strike() as strike if strike.is_final or can_give_strike(record, strike.origin):
             return _add_strike(record, strike, attempt_number)
+        case _, SharedOutage(previous, backoff_end) if backoff_end == record.backoff_end:
+            return replace(
+                record, backoff_end=previous.backoff_end, backoff_length=previous.backoff_length
+            )
         case State.UNVERIFIED, Outcome.PASS:
             return replace(record, is_verified=True)
         case State.UNVERIFIED, Outcome.PAUSE if attempt_number >= record.next_pause_attempt:

@@ -43,7 +43,7 @@ class Deadlines:
         """Abandon late workers, and disconnect unresponsive ones, until cancelled."""
         while True:
             await asyncio.sleep(TIMER_SECONDS)
-            are_overheads_current = False
+            are_overheads_current, late_ids = False, set[int]()
             for link in list(self._pool.links.values()):
                 if link.pending and not link.pending[0].is_held:
                     link.waited_seconds += TIMER_SECONDS
@@ -53,8 +53,10 @@ class Deadlines:
                         if not are_overheads_current:  # The update reads all workers.
                             self._pool.update_typical_overheads()
                             are_overheads_current = True
-                        self._check_deadline(link)
+                        if self._check_deadline(link):
+                            late_ids.add(link.worker_id)
                     self._check_blocked_audits(link)
+            self._pool.outages.withdraw_backoffs(late_ids)
 
     def drain_delays(self) -> None:
         """Call it once for each attempt."""
@@ -105,10 +107,11 @@ class Deadlines:
             logger.info("worker %d is late: its delays add up to %.2f s", link.worker_id, seconds)
             self._abandon_link(link, can_pause=False)
 
-    def _check_deadline(self, link: WorkerLink) -> None:
+    def _check_deadline(self, link: WorkerLink) -> bool:
+        """Return whether the oldest request is past its deadline."""
         waited_seconds, allowed_seconds = link.waited_seconds, link.compute_allowed_seconds()
         if waited_seconds <= allowed_seconds:  # Both limits below are longer.
-            return
+            return False
         deadline = self.compute_deadline(link)
         unresponsive_seconds = max(UNRESPONSIVE_RATIO * allowed_seconds, MIN_UNRESPONSIVE_SECONDS)
         limit = max(unresponsive_seconds, deadline + self._timeout_seconds)
@@ -127,6 +130,7 @@ class Deadlines:
             kind = link.pending[0].cost.kind.name
             logger.info("worker %d is late: %s after %.2f s", link.worker_id, kind, waited_seconds)
             self._abandon_link(link, can_pause=True)
+        return waited_seconds > deadline
 
     def _check_blocked_audits(self, link: WorkerLink) -> None:
         """A link sample or a probe may take as long as its uplink needs, so it gives no failure."""

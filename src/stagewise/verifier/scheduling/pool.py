@@ -11,13 +11,13 @@ from stagewise.detection.disputes import OpenDisputes
 from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.detection.violators import Violators
-from stagewise.detection.worker_states import Outcome
 from stagewise.protocol.worker import DUPLICATE_KEY_REASON
 from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
 from stagewise.transport.time_slicer import TimeSlicer
 from stagewise.verifier.members import StageMembers
 from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.outages import SharedOutages
 from stagewise.verifier.scheduling.selection import Selection, Selector
 from stagewise.verifier.scheduling.strikes import StageStrikes
 from stagewise.verifier.scheduling.timing import LinkTiming, TypicalOverheads
@@ -67,6 +67,7 @@ class WorkerPool:
         self.members = StageMembers(codecs.layout.stage_index, config.verification)
         self.quorum = compute_quorum(0, 0, config.verification)
         """Of the next attempt."""
+        self.outages = SharedOutages(detector, self.quorum)
         self.flow_seconds = 0.0
         self.meter = UsageMeter()
         self.audit_slicer = TimeSlicer()
@@ -92,6 +93,7 @@ class WorkerPool:
             self.deactivate_link(link)
         if self.links.get(link.worker_id) is link:
             del self.links[link.worker_id]
+            self.outages.record_disconnection(link.worker_id)
             self._departed_timings[link.worker_id] = link.timing
 
     def list_live_links(self, replica_hash: str) -> list[WorkerLink]:
@@ -131,6 +133,7 @@ class WorkerPool:
 
     def begin_attempt(self) -> ActiveWorkers:
         selected = self.selection.links
+        self.outages.begin_attempt(self.quorum)
         self.update_typical_overheads()
         for worker_id, link in self.links.items():
             link.timing.decay_samples()
@@ -178,4 +181,4 @@ class WorkerPool:
         link.timing.delay_seconds = 0.0
 
     def add_failure(self, worker_id: int) -> None:
-        self.confirm_blame(lambda: self.detector.apply_event(worker_id, Outcome.FAILURE))
+        self.confirm_blame(self.outages.create_blame(worker_id))
