@@ -20,6 +20,7 @@ from stagewise.training.replica_rebuild import ReplicaState
 from stagewise.training.state import StageState, UpdateLog
 from stagewise.transport.host import Disk
 from stagewise.verifier.scheduling.download_limiter import DownloadLimiter
+from stagewise.verifier.scheduling.download_queue import DownloadQueue
 from stagewise.verifier.scheduling.link import Queue, Route, WorkerLink
 from stagewise.verifier.scheduling.replica_download import ReplicaDownload
 from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
@@ -83,6 +84,7 @@ class ReplicaFeed:
         self._download: ReplicaDownload | None = None
         self._download_expiry = 0
         self._limiter = DownloadLimiter()
+        self._queue = DownloadQueue()
         self.create_route: Callable[[WeightsDelta], Route | None] = lambda delta: None
 
     @property
@@ -209,29 +211,31 @@ class ReplicaFeed:
         if link.declared.download_hash == replica.replica_hash:
             start = min(max(link.declared.download_size, 0), replica.size - 1)
         link.declared = msgspec.structs.replace(link.declared, download_hash=None)
-        replies, start_time = [], asyncio.get_running_loop().time()
-        is_limited = False
-        for index, offset in enumerate(range(start, replica.size, CHUNK_SIZE)):
-            if index % CHUNK_WINDOW == 0 and self._limiter.is_active():
-                is_limited = True
-                await self._limiter.acquire_bytes(CHUNK_WINDOW * CHUNK_SIZE, queue_time)
-                if not self._can_reach_newest(replica.replica_hash):
+        replies, is_limited = [], False
+        with self._queue.open_download(replica.size - start) as download:
+            for index, offset in enumerate(range(start, replica.size, CHUNK_SIZE)):
+                await self._queue.wait_for_turn(download)
+                if index % CHUNK_WINDOW == 0 and self._limiter.is_active():
+                    is_limited = True
+                    await self._limiter.acquire_bytes(CHUNK_WINDOW * CHUNK_SIZE, queue_time)
+                    if not self._can_reach_newest(replica.replica_hash):
+                        return False
+                if (data := await replica.read_range(offset, CHUNK_SIZE)) is None:
+                    if self._download is replica:
+                        self._download = None
                     return False
-            if (data := await replica.read_range(offset, CHUNK_SIZE)) is None:
-                if self._download is replica:
-                    self._download = None
+                cost = RequestCost(RequestKind.WEIGHTS, len(data))
+                chunk = WeightsChunk(replica.replica_hash, offset, bytes(data))
+                replies.append(link.send_request(chunk, Done, cost))
+                self._queue.add_chunk(download, len(data), replies[-1])
+                if len(replies) >= CHUNK_WINDOW and await replies[-CHUNK_WINDOW] is None:
+                    return False
+            if await replies[-1] is None:
                 return False
-            cost = RequestCost(RequestKind.WEIGHTS, len(data))
-            chunk = WeightsChunk(replica.replica_hash, offset, bytes(data))
-            replies.append(link.send_request(chunk, Done, cost))
-            if len(replies) >= CHUNK_WINDOW and await replies[-CHUNK_WINDOW] is None:
-                return False
-        if await replies[-1] is None:
-            return False
         # The worker chooses `start`, and the rate of a few bytes would extend all its deadlines.
-        is_sample = replica.size - start >= min(replica.size, CHUNK_SIZE)
+        is_sample = download.size >= min(replica.size, CHUNK_SIZE)
         if is_sample and not is_limited:  # Otherwise the deltas that follow measure the link.
-            link.timing.record_download(replica.size - start, start_time)
+            link.timing.record_download(download.size, download.start_time + download.idle_seconds)
         link.replica_hashes = [replica.replica_hash]
         return True
 
