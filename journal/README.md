@@ -263,6 +263,8 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [Where a step's time goes at full shape](where-the-time-goes.md)
 - [Links that change](changing-links.md)
 - [The interpreter lock limited a 7B verifier](interpreter-lock.md)
+- [Outages of all workers gave the fastest ones long backoffs](shared-outages-gave-long-backoffs.md)
+- [After an outage, all downloads of the weights ended together](downloads-ended-together.md)
 - [Refusals restarted a newcomer's download](refusals-restarted-a-download.md)
 - [A worker without BBR on a lossy link](striping.md)
 

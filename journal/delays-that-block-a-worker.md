@@ -44,5 +44,6 @@ No step took over 0.4 s, which is the step plus one deadline.
 ## What remains
 
 - A stage of 4 needs two of three peers for its majority, so the draw cannot omit one that delays its deltas. It is replaced only by its deadline.
+  A delay that grew to 0.35 s left 67% of the goodput in virtual time, and a stage of 10 lost almost none. `deltas_in_a_stage_of_four` is expected to fail.
 - Three fast workers among nine are no quorum, because they could be the hostile third. Each step then waits for slow ones, as it must.
 - The omitted auditors are honest at times. A stage of under 20 then has fewer than 11 voters for those results, but never fewer than its quorum and its majority.

@@ -28,16 +28,14 @@ The evicted workers were compared with the attack plan by name. Neither tester r
 | All workers killed for 20 s, 16 × 30 | 220 and 63 | 71, 67 and 76 | [Few verified workers](few-verified-workers-got-whole-steps.md) |
 | The leader frozen | 17 | 26, and 23 for three returns | Open |
 | Coordinators frozen for 8 s, 128 workers | 95 and 112, and no relays for 5.5 to 9.5 minutes | 104, of which 35 preceded the fault. Relays back within 20 | [Relays' backoff](outage-of-workers-gave-relays-a-backoff.md) |
-| All workers killed for 20 s, 128 workers | Not tried | **445** | Open |
+| All workers killed for 20 s, 128 workers | Not tried | **445** | [Shortened afterwards](downloads-ended-together.md), and not run again at this size |
 
 A suddenly throttled verifier now keeps its stage for longer, 36 s against 7, because its timeouts grow. That is the price of not moving stages after brief slowness.
+Repeated outages of all workers also [left long backoffs](shared-outages-gave-long-backoffs.md), which was fixed afterwards.
 The large stages had joins, a pause and four failovers, and no stall outlasted its cause.
 
 ## Open
 
-- **Backoffs after shared outages.** The same fast workers are busy at each outage, and each disconnection multiplies their backoff by 8. After the third, 214 of 432 had 256 attempts, and steps took 8.8 s in place of 6.8.
-  `test_repeated_outage_of_all_workers_gives_no_long_backoff` shows it. The fix to try is the relays' rule: no backoff if more than a hostile third fails at once.
-- **Downloads after an outage** share the verifier's link and end together, although a step needs 39 of 115 workers. Serving a quorum first should take a third of the time, by estimate. The start of such a run has the same 6 minutes.
 - **A new leader forgets the backoffs of slow verifiers,** which are only in memory. Seen once.
 - With 128 workers a stage, the first four steps took 11 minutes, while 45 to 64 workers of stage 0 took over the work of attackers. We do not know why that was so slow.
 
