@@ -61,6 +61,20 @@ def test_refusal_of_a_replaced_leader_does_not_hide_the_success_of_its_successor
     assert asyncio.run(_call_coordinators(peers, names, SetPaused(True), Done, 60)) == Done()
 
 
+def test_change_during_a_failover_does_not_claim_that_no_coordinator_leads():
+    async def call(name):
+        if name == "leader":
+            await asyncio.Event().wait()
+        raise RequestError("not_leader", "it does not lead the run")
+
+    async def get_connection(name):
+        return SimpleNamespace(call=lambda *_: call(name))
+
+    peers = SimpleNamespace(get_connection=get_connection, close=lambda: None)
+    with pytest.raises(NoLeaderError, match=r"^no leader has confirmed .* Repeat the command"):
+        asyncio.run(_call_coordinators(peers, ["leader", "standby"], SetPaused(True), Done, 0.1))
+
+
 @pytest.mark.parametrize("confirmed_length", [4, 5])
 def test_entry_on_every_mirror_counts_only_if_its_running_leader_confirmed_it(confirmed_length):
     copies = [create_copy(RECORDS, f"verifier-{index}", 4, 5) for index in range(2)]

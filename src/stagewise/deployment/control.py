@@ -67,7 +67,9 @@ class NoLeaderError(DeploymentError):
 
     def __init__(self, causes: dict[str, str], is_stopped: bool, advice: str = "") -> None:
         details = self.details = "; ".join(f"{name}: {cause}" for name, cause in causes.items())
-        super().__init__(f"no coordinator leads the run ({details}){advice and '. '}{advice}")
+        # A standby that takes the lead during a command does not get its change.
+        summary = "no leader has confirmed the change" if advice else "no coordinator leads the run"
+        super().__init__(f"{summary} ({details}){advice and '. '}{advice}")
         self.is_stopped = is_stopped
         """Whether every connection failed, as opposed to a timeout or the reply of a standby."""
 
