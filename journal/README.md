@@ -459,6 +459,7 @@ Up to release 0.5.0:
 - [A verifier that became slow during a move kept its stage](slow-verifier-during-a-move.md)
 - [A new leader forgot slow verifiers](new-leader-forgot-slow-verifiers.md)
 - [`status` gave the wrong cause for a postponed verifier](status-of-a-postponed-verifier.md)
+- [A command during a failover said that no coordinator leads](command-during-a-failover.md)
 - [A slow verifier gave its workers failures](slow-verifier-blamed-its-workers.md)
 - [A returning verifier stalled the run a second time](returning-verifier-stalled-the-run.md)
 - [A failover overlaps the refused attempts, and serves before the whole state is loaded](overlapped-failover.md)
