@@ -63,3 +63,6 @@ The first two rows ran before the rule on empty payloads, which can only lower t
 | `noise_in_the_later_channels` | The reference of an end stage is its embedding or head. All channels are a copy of that table for each open attempt, and an attacker avoids any public subset |
 
 **Tests.** `fault_in_most_tokens`, `contradict_their_hashes` and `both_back_ends` in `tests/testing/test_gross_results.py`. `one_false_sample` was deleted with the samples.
+
+`fails_a_task_after_each_probe` then failed in seed 2, because its attacker, on the stage's slowest downlink, got only probes and never attacked. We did not establish which change had moved that draw.
+The test now needs an eviction in each of the first 12 seeds with an attack.

@@ -255,14 +255,23 @@ def test_p4_worker_that_fails_a_task_after_each_probe_is_evicted(monkeypatch):
                 patch, attack, f"training.seed={seed}", attempt_limit=24, has_final_strikes=True
             )
 
-    for seed in range(12):
+    attacked_seeds = []
+    for seed in range(16):
         omitted_error_attempt_numbers.clear()
-        assert_evicted_without_damage(run_attack("ZerosAndRepeatedTaskErrors", seed))
+        result = run_attack("ZerosAndRepeatedTaskErrors", seed)
+        # With a slow downlink, the worker may get only probes, in which it is honest.
+        if result.attackers[0].first_attack_attempt is None:
+            continue
+        assert_evicted_without_damage(result)
         if omitted_error_attempt_numbers:  # Otherwise both attackers send the same messages.
             result = run_attack("ZerosAndEarlyTaskErrors", seed)
             # A worker that is on probation before its first attack may only ever fail its tasks.
             if result.attackers[0].first_attack_attempt is not None:
                 assert_evicted_without_damage(result)
+        attacked_seeds.append(seed)
+        if len(attacked_seeds) == 12:
+            return
+    pytest.fail(f"expected an attack in 12 seeds, got {attacked_seeds=}")
 
 
 @pytest.mark.parametrize("target", ["activation", "weight_gradient"])
