@@ -20,4 +20,4 @@ Replies are compared whole, because a label can be shorter than a passage.
 **Still open.** A set of long, equally rare labels looks like copied replies: in both, every held-out reply is training data with another prompt. Such labels are omitted after short prompts, and `init` warns above a fifth.
 Behind a system prompt, that is a cost of 298b00e2, which I kept because the copies that it catches lowered the loss without a refusal. With a frequent label, a system prompt hides copied replies again.
 
-**Tests.** `rare_label_behind` and `with_a_shared_opening` in `tests/data/test_chat_samples.py`. `long_label_without_a_frequent_one` and `beside_a_frequent_label` are expected to fail.
+**Tests.** `rare_label_behind` and `with_a_shared_opening` in `tests/data/test_chat_samples.py`. [A later rule](labels-and-copied-replies.md) has replaced this one.

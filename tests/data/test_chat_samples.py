@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from stagewise.data import content_hash
+from stagewise.data import content_hash, reply_labels
 from stagewise.data.checks import check_data
 from stagewise.data.conversation_lengths import LengthLimit
 from stagewise.data.documents import ReadOptions
@@ -262,13 +262,13 @@ def test_copied_reply_with_a_shared_opening_is_a_near_duplicate(tmp_path):
     assert estimate_duplicated_fraction(tmp_path, conversations) == 1
 
 
-def create_label_conversations(frequencies, label_sizes):
+def create_label_conversations(frequencies, label_sizes, count=3000):
     generator = random.Random(0)
     instruction = generator.randbytes(40).hex()
     labels = [generator.randbytes(size).hex() for size in label_sizes]
     return [
         [instruction + generator.randbytes(8).hex(), label]
-        for label in generator.choices(labels, frequencies, k=3000)
+        for label in generator.choices(labels, frequencies, k=count)
     ]
 
 
@@ -282,16 +282,47 @@ def test_rare_label_behind_a_shared_system_prompt_is_no_near_duplicate(
     assert estimate_duplicated_fraction(tmp_path, conversations) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they resemble copied replies")
 def test_long_label_without_a_frequent_one_is_no_near_duplicate(tmp_path):
     conversations = create_label_conversations([1] * 40, [30] * 40)
     assert estimate_duplicated_fraction(tmp_path, conversations) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they resemble rare labels")
 def test_copied_reply_beside_a_frequent_label_is_a_near_duplicate(tmp_path):
     conversations = create_label_conversations([100] + [1] * 400, [30] * 401)
     assert estimate_duplicated_fraction(tmp_path, conversations) > 0.5
+
+
+def test_copied_replies_leave_no_loss_on_the_most_frequent_one_alone(tmp_path):
+    conversations = create_label_conversations([100] + [1] * 200, [30] * 201, 1500)
+    assert estimate_duplicated_fraction(tmp_path, conversations) > 0.99
+
+
+def test_repeated_conversations_make_no_reply_a_label(tmp_path):
+    conversations = create_label_conversations([1] * 50, [30] * 50, 400)
+    assert estimate_duplicated_fraction(tmp_path, conversations * 8) == 1
+
+
+def test_labels_are_counted_once_across_chunks(tmp_path, monkeypatch):
+    monkeypatch.setattr(reply_labels, "CHUNK_TOKEN_COUNT", 100)
+    conversations = create_label_conversations([1] * 19, [30] * 19, 361)
+    assert estimate_duplicated_fraction(tmp_path, conversations) == 0
+
+
+def test_label_beside_a_distinct_short_reply_is_no_copy(tmp_path):
+    generator = random.Random(0)
+    instruction, *contexts = (generator.randbytes(40).hex() for _ in range(41))
+    labels = [generator.randbytes(3).hex() for _ in range(20)]
+    conversations = [
+        [context + instruction, generator.choice(labels), instruction, generator.randbytes(3).hex()]
+        for context in contexts * 20
+    ]
+    assert estimate_duplicated_fraction(tmp_path, conversations) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they resemble copied replies")
+def test_more_labels_than_examples_of_each_are_no_near_duplicates(tmp_path):
+    conversations = create_label_conversations([1] * 100, [30] * 100, 800)
+    assert estimate_duplicated_fraction(tmp_path, conversations) == 0
 
 
 @pytest.mark.parametrize(("reply_count", "expected"), [(800, 0), (40, 1)])

@@ -7,7 +7,6 @@ tokens. See journal/near-duplicates.md.
 
 import functools
 import math
-from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,6 +14,7 @@ import numpy as np
 from blake3 import blake3
 
 from stagewise.data.held_out_text import HeldOutText
+from stagewise.data.reply_labels import mark_recurring_replies
 from stagewise.data.segments import CHUNK_TOKEN_COUNT, KEY_COUNT, PASSAGE_LENGTH, Scan, hash_chunk
 from stagewise.data.sources import Shard
 from stagewise.model.labels import mark_counted
@@ -23,7 +23,7 @@ MIN_SHARED_FRACTION = 0.4
 """Of the passages of a near-duplicate."""
 MIN_REPLY_FRACTION = 0.6
 """If the replies are this much of a conversation, another prompt does not make it distinct. The
-prompts' template is excluded, unless the source has a frequent label."""
+prompts' template and labels are excluded."""
 PASSAGE_ENTROPY_RATIO = 5
 """A passage has this many times the bits that a position in the mixture needs, by the entropy of
 single tokens. Independent text then rarely has the same passage."""
@@ -49,7 +49,11 @@ def find_near_duplicates(texts: Sequence[HeldOutText], scans: Sequence[Scan]) ->
     shards = [shard for text in texts for shard in text.source.shards]
     length = _choose_passage_length(tokens, sum(len(shard.tokens) for shard in shards))
     fraction = min(1.0, max(MIN_SAMPLED_FRACTION, MAX_COMPLETE_TOKEN_COUNT / len(tokens)))
-    passages = [_sample_passages(text, length, int(fraction * KEY_COUNT) - 1) for text in texts]
+    max_hash, replies = int(fraction * KEY_COUNT) - 1, list(map(mark_recurring_replies, texts))
+    passages = [
+        _sample_passages(text, item.is_label, length, max_hash)
+        for text, item in zip(texts, replies, strict=True)
+    ]
     index = _PassageIndex(
         np.concatenate([hashes for hashes, _ in passages]),
         np.concatenate(
@@ -66,7 +70,7 @@ def find_near_duplicates(texts: Sequence[HeldOutText], scans: Sequence[Scan]) ->
         for shard, part in zip(text.source.shards, np.split(segments, bounds), strict=True):
             is_shared |= index.mark_shared_passages(shard, part)
     results = []
-    for text, (hashes, indices) in zip(texts, passages, strict=True):
+    for text, recurring, (hashes, indices) in zip(texts, replies, passages, strict=True):
         weights = is_shared[index.hashes.searchsorted(hashes)]
         counts, shared_counts = (
             np.bincount(indices, item, PART_COUNT * len(text.segments)).reshape(-1, PART_COUNT)
@@ -74,11 +78,14 @@ def find_near_duplicates(texts: Sequence[HeldOutText], scans: Sequence[Scan]) ->
         )
         # Distinct conversations can share their prompts, or a short reply such as a label.
         is_shared_part = shared_counts >= MIN_SHARED_FRACTION * counts
-        is_long = _mark_long_replies(text, length) & (counts[:, REPLY] > 0)
+        # The most frequent copies are templates, which have no passage.
+        has_copy = np.bincount(text.segment_indices, recurring.is_copy) > 0
+        is_long = _mark_long_replies(text, recurring.is_label, length)
+        is_long &= (counts[:, REPLY] > 0) | has_copy
         is_copy = is_shared_part[:, [REPLY, ENDING]].all(1) & (is_shared_part[:, PROMPT] | is_long)
         # A small source holds out keys that the scans of the others have not looked for.
         is_unscanned = text.segments["key"] >= min(scan.key_limit for scan in scans)
-        is_duplicate = np.where(counts[:, [PROMPT, REPLY]].any(1), is_copy, is_unscanned)
+        is_duplicate = np.where(counts[:, [PROMPT, REPLY]].any(1) | is_long, is_copy, is_unscanned)
         results.append(text.segments["key"][is_duplicate])
     return results
 
@@ -91,33 +98,21 @@ def _choose_passage_length(tokens: np.ndarray, corpus_token_count: int) -> int:
     return min(max(2, length), PASSAGE_LENGTH)
 
 
-def _mark_long_replies(text: HeldOutText, length: int) -> np.ndarray:
+def _mark_long_replies(text: HeldOutText, is_label: np.ndarray, length: int) -> np.ndarray:
     """Return whether the counted tokens of each segment reach `MIN_REPLY_FRACTION`."""
     if (is_counted := mark_counted(text.tokens)).all():
         return np.ones(len(text.segments), bool)
-    reply_counts = np.bincount(text.segment_indices[is_counted], minlength=len(text.segments))
-    is_prompt = ~is_counted
-    # A frequent label is a template and stays, so omitting more rare ones would lower the loss.
-    if not _has_template_reply(text.tokens[is_counted], reply_counts):
-        _, ends, _, is_template = _hash_passages(text, length, KEY_COUNT - 1)
-        end_counts = np.bincount(ends[is_template] + 1, minlength=len(is_counted) + length).cumsum()
-        is_prompt &= end_counts[length:] == end_counts[:-length]
+    reply_counts = np.bincount(text.segment_indices, is_counted & ~is_label)
+    _, ends, _, is_template = _hash_passages(text, length, KEY_COUNT - 1)
+    end_counts = np.bincount(ends[is_template] + 1, minlength=len(is_counted) + length).cumsum()
+    is_prompt = ~is_counted & (end_counts[length:] == end_counts[:-length])
     prompt_counts = np.bincount(text.segment_indices, is_prompt)
     return reply_counts >= MIN_REPLY_FRACTION * (reply_counts + prompt_counts)
 
 
-def _has_template_reply(reply_tokens: np.ndarray, reply_counts: np.ndarray) -> bool:
-    """Return whether one whole reply is as frequent as a template. Counts are by segment."""
-    replies = np.split(reply_tokens, reply_counts.cumsum()[:-1])
-    counts = Counter(reply.tobytes() for reply in replies if len(reply))
-    return max(counts.values(), default=0) >= _get_min_template_count(len(reply_counts))
-
-
-def _get_min_template_count(segment_count: int) -> float:
-    return max(MIN_TEMPLATE_COUNT, TEMPLATE_FRACTION * segment_count)
-
-
-def _sample_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.ndarray, ...]:
+def _sample_passages(
+    text: HeldOutText, is_label: np.ndarray, length: int, max_hash: int
+) -> tuple[np.ndarray, ...]:
     """Return the hash and the part index of each passage that decides about its segment.
 
     The parts of segment `i` begin at `PART_COUNT * i`.
@@ -125,16 +120,17 @@ def _sample_passages(text: HeldOutText, length: int, max_hash: int) -> tuple[np.
     hashes, ends, first_indices, is_template = _hash_passages(text, length, max_hash)
     # Unrelated documents also share the passages that only begin or end in a template.
     first, last = (ends[is_template].searchsorted(ends + shift) for shift in (1 - length, length))
-    selected = first_indices[(first == last)[first_indices]]
+    selected = first_indices[((first == last) & ~is_label[ends])[first_indices]]
     hashes, ends = hashes[selected], ends[selected]
     is_reply = mark_counted(text.tokens[ends])
     parts = PART_COUNT * text.segment_indices[ends] + np.where(is_reply, REPLY, PROMPT)
-    endings, indices = _hash_reply_endings(text, length, text.segment_indices[ends[is_reply]])
+    omitted_indices = text.segment_indices[ends[is_reply]]
+    endings, indices = _hash_reply_endings(text, is_label, length, omitted_indices)
     return np.append(hashes, endings), np.append(parts, PART_COUNT * indices + ENDING)
 
 
 def _hash_reply_endings(
-    text: HeldOutText, length: int, omitted_indices: np.ndarray
+    text: HeldOutText, is_label: np.ndarray, length: int, omitted_indices: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return the hash and the segment index of each reply's last passage, unless it is a template.
 
@@ -142,7 +138,7 @@ def _hash_reply_endings(
     """
     ends, is_counted = text.find_passage_ends(length), mark_counted(text.tokens)
     continues = np.append(is_counted[1:], False) & (np.diff(text.segment_indices, append=-1) == 0)
-    is_ending = is_counted & ~continues
+    is_ending = is_counted & ~continues & ~is_label
     ends = ends[:0] if is_counted.all() else ends[is_ending[ends]]
     hashes, indices = _hash_passages_at(text, length, ends), text.segment_indices[ends]
     selected, is_template = _find_templates(hashes, indices, len(text.segments))
@@ -172,7 +168,7 @@ def _find_templates(
     """Return the indices of each segment's distinct `hashes`, and which hashes are templates."""
     ordinals = np.unique(hashes, return_inverse=True)[1]
     first_indices = np.unique(ordinals * segment_count + segment_indices, return_index=True)[1]
-    min_count = _get_min_template_count(segment_count)
+    min_count = max(MIN_TEMPLATE_COUNT, TEMPLATE_FRACTION * segment_count)
     return first_indices, np.bincount(ordinals[first_indices])[ordinals] >= min_count
 
 
