@@ -367,6 +367,11 @@ Superseded by [Muon with one rational function](rational-muon.md):
 
 ## Data and the held-out loss
 
+- [A next phase ended its text with another token](next-phase-changed-the-end-token.md)
+- [Labels counted as copies, and copies as labels](labels-and-copied-replies.md)
+- [`evaluate --data` had the end token and the mask of a later revision](evaluate-had-the-settings-of-a-later-revision.md)
+- [Tokens that only `tokenizer_config.json` declares were trained as text](declared-tokens-were-trained-as-text.md)
+- [The check of an index was skipped after an upgrade, and needed much memory](index-check-was-skipped-and-large.md)
 - [A shortened conversation lost its system message](shortened-conversation-lost-its-system-message.md)
 - [An interrupted `prepare-data --overwrite` left no token file](interrupted-overwrite-left-no-token-file.md)
 - [`evaluate --data` accepted another chat template, and parsed tokens like an earlier revision](evaluate-accepted-another-template.md)

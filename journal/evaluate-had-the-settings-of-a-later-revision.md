@@ -11,3 +11,5 @@ Both scripts now give equal values.
 
 A revision with text and conversations lists both end tokens. They are told apart by the current files and by revisions without text, and otherwise the tokenizer's own is used.
 A field for the text's token would be simpler, but the earlier records would still need this rule.
+
+The same tester found that a next phase on conversations forgot `--parse-special-tokens`: 4.2841 against 3.7893. The last version of each earlier phase now counts too (`like_the_earlier_phase`).

@@ -57,6 +57,9 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Data
 
+- Seen once: a prepared `.bin` without its `.idx` passes `init` as one document. JSON Lines is read as raw text if it is named `c.jsonl.txt`. `a/wiki_train.txt` and `b/wiki_valid.txt` are read together.
+- Seen once: with under 16 held-out conversations, a system prompt is no template, so a classification task has no held-out loss.
+- Special tokens that only `additional_special_tokens` or `added_tokens.json` declare may be trained as text.
 - After a lower `validation_fraction`, the second split of a large text source may block the leader for seconds.
 - After SIGKILL, `export` and `backup` leave their staging directory behind.
 - False reviewers took up to 24 attempts to evict.
@@ -104,5 +107,4 @@ Model testers read these, and reproduced none:
 
 - A large stage now keeps two replicas, so a delayed `Plan` may be refused. The optimizer's lock does not span a stage's reload.
 - A postponed verifier stores second copies before an epoch records its location, which may be the owner's machine.
-- Of two short replies, one shared label is half of the endings, so distinct conversations on a shared passage may be omitted from the held-out loss.
 - A 7B verifier received 5.0 to 5.6 GB a step, against an estimate of 4.3 GB.

@@ -14,9 +14,11 @@ from stagewise.config import DataSource
 from stagewise.data.checks import count_known_tokens, describe_missing_part, find_run_tokenizer
 from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
-from stagewise.deployment.committed_model import _parses_special_tokens
+from stagewise.data.sources import load_text_tokenizer
+from stagewise.deployment.committed_model import _parses_special_tokens, open_committed_model
+from stagewise.deployment.phases.lineage import Lineage, store_lineage
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.model.labels import DOCUMENT_START_FLAG
+from stagewise.model.labels import DOCUMENT_START_FLAG, get_token_ids
 from stagewise.protocol.data_records import DataVersion
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.data.corpora import (
@@ -174,6 +176,15 @@ def test_export_has_the_template_and_added_tokens_of_the_data(root):
     assert (tokenizer.chat_template, tokenizer.encode("<answer>")) == (DATA_TEMPLATE, [300])
 
 
+@pytest.mark.parametrize("is_explicit", [False, True])
+def test_next_phase_ends_text_with_the_token_of_the_run(root, is_explicit):
+    options = ["--tokenizer", root / "tokenizer"] * is_explicit
+    invoke_command("init", root / "new", "--from-run", root / "run", *options)
+    config = RunDirectory(root / "new").read_config()
+    assert load_text_tokenizer(config).end_token_id == 0
+    assert transformers.AutoTokenizer.from_pretrained(config.model.checkpoint).eos_token_id == 1
+
+
 def test_ledger_identifies_the_tokenizer_after_the_token_files_have_moved(root, caplog):
     shutil.rmtree(root / "data")
     command = "export", root / "run", "-o", root / "model"
@@ -275,6 +286,17 @@ def test_evaluate_masks_like_the_revision_of_the_step(root, names):
     path = str(root / "data/text.bin")
     samples = read_evaluation_samples(path, 4, configs[1], second, lambda: None, [first])
     assert (samples & DOCUMENT_START_FLAG).any() == (names[0] == "chat")
+
+
+@pytest.mark.parametrize("is_parsed", [True, False])
+def test_phase_without_text_parses_special_tokens_like_the_earlier_phase(root, is_parsed):
+    directory, corpus = RunDirectory(root / "run"), write_texts(root / "a.jsonl", ["a<s>b"] * 99)
+    version = DataVersion(0, "", 1, parses_special_tokens=is_parsed)
+    store_lineage(directory, Lineage(versions=(version,)))
+    with open_committed_model(directory) as model:
+        model._trained = [replace(item, parses_special_tokens=None) for item in model._trained]
+        samples = get_token_ids(model.read_corpus_samples(str(corpus), 1))
+    assert (samples == 0).any() == is_parsed
 
 
 @pytest.mark.parametrize("is_mask_recorded", [True, False])

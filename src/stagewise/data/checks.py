@@ -110,6 +110,18 @@ def find_run_tokenizer(
     return tokenizer
 
 
+def find_text_end_token(
+    config: RunConfig, trained: Sequence[DataVersion], tokenizer: Tokenizer
+) -> int:
+    """Returns the end token of the run's text, for a `tokenizer` that replaces the run's."""
+    default = tokenizer
+    with contextlib.suppress(CheckpointError, DataError):
+        original = load_checkpoint_tokenizer(config.model.checkpoint)
+        if original and original.fingerprint == tokenizer.fingerprint:
+            default = original
+    return _select_text_end_token(config, _read_all_metadata(config), trained, default.end_token_id)
+
+
 def _select_text_end_token(
     config: RunConfig,
     metadata: list[TokenFileMetadata],

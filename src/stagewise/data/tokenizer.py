@@ -36,6 +36,8 @@ COMPANION_FILE_NAMES = (
 )
 OVERRIDING_KEYS = ("auto_map", "add_bos_token", "add_eos_token", "add_prefix_space", "from_slow")
 ADDED_TOKEN_FLAGS = ("single_word", "lstrip", "rstrip", "normalized", "special")
+END_TOKEN_KEY = "stagewise_end_token_id"
+"""In an export's `tokenizer_config.json`, if `eos_token` is not the end token of the run's text."""
 CONTEXT_WORD = "a"
 WORD_END_PATTERN = re.compile(r"[^\W_](?=[\W_])|\S(?=\s)")
 """Inside a run of digits or spaces, a boundary depends on the distance from the run's start, which
@@ -261,7 +263,13 @@ class HuggingFaceTokenizer:
         if end_tokens and special_tokens.get("eos_token") not in (None, *end_tokens):
             settings["eos_token"] = end_tokens[0]
             files.pop("special_tokens_map.json", None)  # `settings` has its other entries.
+        settings.pop(END_TOKEN_KEY, None)
+        if (token := settings.get("eos_token")) and self._get_token_id(token) != self.end_token_id:
+            settings[END_TOKEN_KEY] = self.end_token_id
         return files | {"tokenizer_config.json": json.dumps(settings, indent=2).encode()}
+
+    def _get_token_id(self, token: str | dict[str, Any]) -> int | None:
+        return self._tokenizer.token_to_id(token["content"] if isinstance(token, dict) else token)
 
     def _encode_text(self, text: str) -> list[int]:
         return self._encoder.encode(text, add_special_tokens=False).ids
@@ -302,12 +310,13 @@ class HuggingFaceTokenizer:
                 ) from error
 
     def _find_end_token(self, end_token: str | int | None, appended_ids: list[int]) -> int:
+        if end_token is None:
+            end_token = self._read_setting("tokenizer_config.json", END_TOKEN_KEY)
         if isinstance(end_token, int):
             return end_token
         token: Any = end_token or self._read_setting("tokenizer_config.json", "eos_token")
         if token:
-            token = token["content"] if isinstance(token, dict) else token
-            if (token_id := self._tokenizer.token_to_id(token)) is None:
+            if (token_id := self._get_token_id(token)) is None:
                 raise DataError(f"the end token {token!r} is not in the vocabulary of {self.name}")
             return token_id
         if self.fingerprint == BYTES_NAME:

@@ -25,6 +25,7 @@ from stagewise.data.checks import (
     describe_missing_part,
     find_missing_token,
     find_run_tokenizer,
+    find_text_end_token,
     match_data_tokenizer,
 )
 from stagewise.data.errors import DataError, NoHeldOutDataError
@@ -130,7 +131,9 @@ class CommittedModel:
                     f"the tokenizer {tokenizer.name} lacks the added token with ID {token_id} of "
                     f"the training data. Tokenize {path} with `stagewise prepare-data --tokenizer`."
                 )
-            if tokenizer and _parses_special_tokens(self._trained or [self._data]):
+            lineage = read_lineage(self._run_directory, self._run_directory.read_config())
+            versions = [*lineage.versions, *(self._trained or filter(None, [self._data]))]
+            if tokenizer and _parses_special_tokens(versions):
                 return load_tokenizer(tokenizer.name, tokenizer.end_token_id, True)
             return tokenizer
 
@@ -206,6 +209,8 @@ class CommittedModel:
         if tokenizer is not None:
             end_token_ids = match_data_tokenizer(self.config, self._data, tokenizer)
             self._check_completeness(tokenizer, is_explicit)
+            if is_explicit:
+                tokenizer.end_token_id = find_text_end_token(self.config, self._trained, tokenizer)
             end_token_ids = tuple(dict.fromkeys(self._end_token_ids)) or end_token_ids
             overrides.setdefault("bos_token_id", tokenizer.start_token_id)
             overrides = add_end_tokens(overrides, end_token_ids)
