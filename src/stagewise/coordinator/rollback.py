@@ -6,6 +6,7 @@ from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.records import BlobId, Placement
 from stagewise.protocol.storage import StoreBlobs
 from stagewise.storage.blob_progress import call_with_progress
+from stagewise.storage.blobs import REPLACED_BLOB_DETAIL
 from stagewise.storage.errors import RecordError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import Peers
@@ -13,6 +14,10 @@ from stagewise.transport.peers import Peers
 RETRY_SECONDS = 0.5
 RETRY_COUNT = 20
 """Beyond `failover_seconds`. Covers a restart of a verifier, or the move of its stages."""
+
+
+class _OutdatedStateError(RecordError):
+    """A holder's ledger is longer than the checked state, and no longer names a blob."""
 
 
 async def check_checkpoint_copies(
@@ -34,6 +39,10 @@ async def check_checkpoint_copies(
                 if retry_count == max_retry_count:
                     raise RecordError(f"a holder of {subject} is unreachable: {error}") from error
             except (RequestError, TimeoutError) as error:
+                if isinstance(error, RequestError) and error.detail == REPLACED_BLOB_DETAIL:
+                    raise _OutdatedStateError(
+                        f"a later ledger record has replaced {subject}. Repeat the command"
+                    ) from error
                 raise RecordError(f"{subject} lacks its intact copies: {error}") from error
             await asyncio.sleep(RETRY_SECONDS)
 
@@ -41,11 +50,14 @@ async def check_checkpoint_copies(
         try:
             await check_blobs(stage_index, (detector,), "the detector state")
         except RecordError as error:
-            if detector == state.detectors[stage_index]:  # An attempt has not replaced it.
-                raise RecordError(
-                    f"{error}. A rollback keeps that state. If it is lost, use "
-                    "`stagewise restore`, or `stagewise init --from-run --from-step`"
-                ) from error
+            if detector != state.detectors[stage_index]:  # An attempt has replaced it.
+                return
+            if isinstance(error, _OutdatedStateError):  # Another leader's attempt has.
+                raise
+            raise RecordError(
+                f"{error}. A rollback keeps that state. If it is lost, use "
+                "`stagewise restore`, or `stagewise init --from-run --from-step`"
+            ) from error
 
     stages = state.get_retained_stages().get(step_count, ())
     label = f"step {step_count}"

@@ -63,6 +63,7 @@ from stagewise.transport.peers import Peers
 BLOB_MISSING_CODE = "blob_missing"
 CHUNK_BYTES = 4 << 20
 IDLE_SECONDS = 60.0
+REPLACED_BLOB_DETAIL = "the ledger has replaced a required blob"
 MAX_INLINE_BYTES = 8 << 20
 MAX_CONCURRENT_REPAIRS = 4
 MAX_YIELD_SECONDS = 1.0
@@ -389,7 +390,7 @@ class BlobStore:
         if missing and request.ledger_length < self._ledger.length:
             missing -= self._ledger.get_live_blobs()
             if any(_is_expired(blob_id, self._ledger) for blob_id in missing):
-                raise BlobUnavailableError("the ledger has replaced a required blob")
+                raise BlobUnavailableError(REPLACED_BLOB_DETAIL)
         if not await self._host.run_blocking(_are_blobs_intact, request.inline):
             raise RequestError("invalid_blob", "an inline blob does not match its hash")
         await _run_all(
