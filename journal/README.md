@@ -465,6 +465,7 @@ Up to release 0.5.0:
 - [A new leader forgot slow verifiers](new-leader-forgot-slow-verifiers.md)
 - [`status` gave the wrong cause for a postponed verifier](status-of-a-postponed-verifier.md)
 - [A command during a failover said that no coordinator leads](command-during-a-failover.md)
+- [A replaced leader reported lost state, and advised a restore](replaced-leader-reported-lost-state.md)
 - [A slow verifier gave its workers failures](slow-verifier-blamed-its-workers.md)
 - [A returning verifier stalled the run a second time](returning-verifier-stalled-the-run.md)
 - [A failover overlaps the refused attempts, and serves before the whole state is loaded](overlapped-failover.md)
