@@ -367,6 +367,7 @@ Superseded by [Muon with one rational function](rational-muon.md):
 
 ## Data and the held-out loss
 
+- [A token file without its index, and misnamed JSON Lines, were read wrongly](incomplete-and-misnamed-files-were-read.md)
 - [A next phase ended its text with another token](next-phase-changed-the-end-token.md)
 - [Labels counted as copies, and copies as labels](labels-and-copied-replies.md)
 - [`evaluate --data` had the end token and the mask of a later revision](evaluate-had-the-settings-of-a-later-revision.md)

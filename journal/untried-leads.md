@@ -57,7 +57,7 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Data
 
-- Seen once: a prepared `.bin` without its `.idx` passes `init` as one document. JSON Lines is read as raw text if it is named `c.jsonl.txt`. `a/wiki_train.txt` and `b/wiki_valid.txt` are read together.
+- Seen once: `a/wiki_train.txt` and `b/wiki_valid.txt` are read together.
 - Seen once: with under 16 held-out conversations, a system prompt is no template, so a classification task has no held-out loss.
 - Special tokens that only `additional_special_tokens` or `added_tokens.json` declare may be trained as text.
 - After a lower `validation_fraction`, the second split of a large text source may block the leader for seconds.

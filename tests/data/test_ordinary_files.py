@@ -66,7 +66,13 @@ def test_other_names_of_json_lines(tmp_path, name):
 
 
 @pytest.mark.parametrize(
-    ("name", "content", "cause"), [("xaa", LINE, "JSON object"), ("a.txt.gz", b"", "0 bytes")]
+    ("name", "content", "cause"),
+    [
+        ("xaa", LINE, "JSON object"),
+        ("xab", b"\r\n" + LINE, "JSON object"),
+        ("a.jsonl.txt", LINE, "JSON object"),
+        ("a.txt.gz", b"", "0 bytes"),
+    ],
 )
 def test_ambiguous_or_empty_file_is_refused(tmp_path, name, content, cause):
     (tmp_path / name).write_bytes(content)

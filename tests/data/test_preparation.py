@@ -226,6 +226,16 @@ def test_tokenizer_file_may_have_a_byte_order_mark(tmp_path):
     assert list(tokens) == [*tokenizer.encode("some text").ids, 1]
 
 
+def test_new_uint16_file_without_its_index_is_refused(tmp_path):
+    write_tokenizer(tmp_path / "model")
+    corpus = write_file(tmp_path / "a.jsonl", JSON_LINES * 9)
+    prepare_tokens(tmp_path, corpus, "--tokenizer", tmp_path / "model")
+    (tmp_path / "output" / "corpus.idx").unlink()
+    Sampler(config := create_config(tmp_path / "output"))  # A stored run continues.
+    with pytest.raises(DataError, match=r"no \.idx"):
+        check_data(config)
+
+
 def test_token_file_without_its_index_is_refused(tmp_path):
     prepare_tokens(tmp_path, write_file(tmp_path / "a.txt", b"x" * 999))
     (tmp_path / "output" / "corpus.idx").unlink()

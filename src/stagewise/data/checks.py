@@ -54,6 +54,7 @@ def check_data(
         check_evaluation_data(source_config.path, check_source_files(source_config.path, config))
     sampler = open_sampler(config)
     shards = [shard for source in sampler.sources for shard in source.shards]
+    check_indices(shards)
     check_tokenizers(config, shards)
     check_conversation_lengths(config, shards)
     for source in sampler.sources:
@@ -64,6 +65,16 @@ def check_data(
                 tokens = shard.tokens[start : start + SCAN_TOKEN_COUNT]
                 check_token_range(tokens, shard.name, config.model.vocabulary_size)
     return sampler
+
+
+def check_indices(shards: list[Shard]) -> None:
+    """Without its index, a prepared file of uint16 tokens would be read as one document."""
+    for shard in shards:
+        if shard.file and shard.metadata and shard.index is None:
+            raise DataError(
+                f"{shard.name} has a .meta.json, but no .idx with its document boundaries. Copy "
+                "the .bin, .idx and .meta.json files together."
+            )
 
 
 def check_conversation_lengths(config: RunConfig, shards: list[Shard]) -> None:

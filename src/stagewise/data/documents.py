@@ -104,7 +104,8 @@ def read_fragments(
             yield from _split_document([document], find_boundary, path)
         return
     with _explain_read_errors(path, options, "text"):
-        if format_name is None and is_current:
+        has_json_suffix = options.format_name is None and ".json" in path.name.lower()
+        if (format_name is None or has_json_suffix) and is_current:
             _check_plain_text(path, options)
         yield from _split_document(_read_text_blocks(path, options), find_boundary, path)
 
@@ -158,9 +159,10 @@ def _explain_read_errors(path: Path, options: ReadOptions, format_name: str) -> 
 
 
 def _check_plain_text(path: Path, options: ReadOptions) -> None:
-    """An unknown suffix means text, unless the file starts with a JSON object."""
+    """An unknown suffix or `.jsonl.txt` means text, unless the file starts with a JSON object."""
     with _open_text(path, options) as file:
-        line = file.readline(MAX_LINE_LENGTH)
+        while (line := file.readline(MAX_LINE_LENGTH)).isspace():
+            pass
     with contextlib.suppress(ValueError, RecursionError):
         if not isinstance(json.loads(line), dict):
             return

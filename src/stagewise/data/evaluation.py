@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from stagewise.config import DataConfig, DataSource, RunConfig, TrainingConfig
 from stagewise.data.checks import (
     check_conversation_lengths,
+    check_indices,
     check_source_files,
     check_tokenizers,
     has_conversations,
@@ -62,6 +63,7 @@ def read_evaluation_samples(
             prepare_token_file(files, ReadOptions(), tokenizer, token_files[path])
         sampler = Sampler(config, token_files)
         sampler.version = replace(sampler.version, masks_documents=is_masked)
+        check_indices(sampler.sources[0].shards)
         check_tokenizers(config, sampler.sources[0].shards)
         check_conversation_lengths(config, sampler.sources[0].shards)
         if recorded is not None:
