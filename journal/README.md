@@ -367,6 +367,7 @@ Superseded by [Muon with one rational function](rational-muon.md):
 
 ## Data and the held-out loss
 
+- [The test of a degraded export raced with a record](degraded-export-test-raced-with-a-record.md)
 - [A token file without its index, and misnamed JSON Lines, were read wrongly](incomplete-and-misnamed-files-were-read.md)
 - [A next phase ended its text with another token](next-phase-changed-the-end-token.md)
 - [Labels counted as copies, and copies as labels](labels-and-copied-replies.md)

@@ -46,6 +46,9 @@ def directory(tmp_path_factory):
         invoke_command("export", directory / "run", "-o", directory / "local")
         invoke_command("export", remote, "-o", directory / "remote")
         invoke_command("export", remote, "-o", directory / "retained", "--step", CHECKPOINT_STEP)
+        # Without both nodes, a record that has reached only one other verifier is undecidable.
+        invoke_command("pause", directory / "run")
+        cluster.wait_until(lambda status: status.state == "paused")
         cluster.stop_node("coordinator-0")
         cluster.stop_node("verifier-1")
         invoke_command("export", remote, "-o", directory / "degraded")
