@@ -16,3 +16,5 @@ A verifier that restarts while there is no leader starts without a backoff, as a
 **Cost.** Two bytes in each poll and report, and about 150 during a backoff and for two hours after it. A restart of the coordinator no longer ends a backoff.
 
 **Test.** `test_new_leader_continues_the_backoff_of_a_slow_verifier`, for one and two restarts. Both fail if the verifier does not store the backoff.
+
+**On real processes,** a second model tester killed the coordinator: the stage returned after 61 s, against 10 s without the fix. If the verifier was killed too, it still returned after 10 s. The manual says so.

@@ -502,6 +502,8 @@ def test_strike_for_a_gross_upload_needs_a_wrong_digest(history, true_outputs, i
     ]
     altered = dataclasses.replace(history, events=events, attacks={name: AttackSpec("noise")})
     assert any(check_strikes(altered)) == is_violation
+    earlier_strike = [events[0], events[-1], *events[1:-1]]
+    assert any(check_strikes(dataclasses.replace(altered, events=earlier_strike)))
 
 
 def test_noise_does_not_change_the_losses_of_one_repeated_token(history):

@@ -488,6 +488,25 @@ def test_p4_attacker_whose_results_contradict_their_hashes_is_evicted(target):
     assert_evicted_without_damage(run_attacks([attack], *overrides, start_step=0, attempt_limit=20))
 
 
+class LateReplacedUpload(ReplacedPayload):
+    def edit_weight_gradient(self, payloads, context):
+        if self.remaining_count:
+            context.sleep(LATE_SECONDS)
+        return self.replace_payload(payloads, context)
+
+
+def test_p4_late_upload_that_contradicts_its_digest_gives_one_strike():
+    with create_harness(*FOUR_WORKERS, "training.microbatch_count=8") as harness:
+        for worker in harness.cluster.workers:
+            worker.link.profile = LinkProfile(1e9, 1e9, 0.2)
+        harness.run_steps(2)
+        spec = parse_attack_spec(f"{__name__}:LateReplacedUpload,target=weight_gradient,stage=1")
+        harness.cluster.list_workers(1)[0].start_attack(spec, {})
+        end_time = harness.virtual_seconds + LATE_SECONDS + 5
+        harness.run_until(lambda: harness.virtual_seconds > end_time)
+    assert (max(harness.totals.strike_counts, default=0), harness.totals.state.evictions) == (1, {})
+
+
 class FaultOnBothBackEnds:
     """Multiplies activations by `factor`, except in the small stage of the self-test."""
 

@@ -21,24 +21,25 @@ from stagewise.verifier.audits.gross_results import GROSS_UPLOAD_DETAIL
 def check_strikes(history: History) -> Iterator[str]:
     """A worker that sends only honest results gets no strike, whatever the others send."""
     attacking_names, contradicted_names = set(), _collect_contradicted_names(history)
-    uploading_names = _collect_forging_uploader_names(history)
-    for event in history.events:
+    forgery_indices = _find_first_forged_uploads(history)
+    for index, event in enumerate(history.events):
         if isinstance(event, TaskReceived) and (attack := history.attacks.get(event.node)):
             if event.attempt.step >= attack.start_step and not is_delivery_attack(attack):
                 attacking_names.add(event.node)
         elif isinstance(event, StrikeReceived):
             # A gross upload needs no vote, so no peer's digest may exist.
-            is_gross = event.detail == GROSS_UPLOAD_DETAIL and event.node in uploading_names
+            has_forged = forgery_indices.get(event.node, index) < index
+            is_gross = event.detail == GROSS_UPLOAD_DETAIL and has_forged
             is_wrong = is_gross or event.node in contradicted_names
             if not (is_wrong and event.node in attacking_names):
                 yield f"{event.node} sent only honest results, and got a strike: {event.detail}"
 
 
-def _collect_forging_uploader_names(history: History) -> set[str]:
-    """Return the workers with an upload that differs from the true one, or whose hand-offs do."""
+def _find_first_forged_uploads(history: History) -> dict[str, int]:
+    """Return by worker the event index of its first upload that is wrong, or whose share is."""
     true_outputs = defaultdict[tuple[str, int], set[Digest]](set)
-    forged_shares, names = set[tuple[str, int]](), set[str]()
-    for event in history.events:
+    forged_shares, indices = set[tuple[str, int]](), dict[str, int]()
+    for index, event in enumerate(history.events):
         if isinstance(event, TrueResultsComputed):
             true_outputs[event.node, event.attempt_number].update(event.outputs)
         elif isinstance(event, ResultSent) and event.kind in ("forward", "backward", "upload"):
@@ -46,8 +47,8 @@ def _collect_forging_uploader_names(history: History) -> set[str]:
             if share in true_outputs and not true_outputs[share].issuperset(event.outputs):
                 forged_shares.add(share)
             if event.kind == "upload" and share in forged_shares:
-                names.add(event.node)
-    return names
+                indices.setdefault(event.node, index)
+    return indices
 
 
 def _collect_contradicted_names(history: History) -> set[str]:

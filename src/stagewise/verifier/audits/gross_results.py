@@ -21,7 +21,7 @@ from stagewise.relay.store import RelayError
 from stagewise.verifier.audits.true_results import fetch_true_hand_off
 from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.verifier.tasks import StageTasks
-from stagewise.verifier.upload_transfer import UploadTransfer
+from stagewise.verifier.upload_transfer import WRONG_DIGEST_DETAIL, UploadTransfer
 from stagewise.verifier.work_items import Claim, UploadClaim, WorkItem, collect_operands
 
 MAX_INLINE_COPY_PARAMETERS = 2**20
@@ -37,7 +37,7 @@ def prepare_tests(tasks: StageTasks, replica: Replica) -> None:
     """Give `tasks` the limits of its attempt, and the parts of `replica` that the tests need."""
     layout, number = tasks.codecs.layout, tasks.attempt.number
     is_untrained = layout.model.checkpoint is None and replica.version == 0
-    tasks.on_late_upload = examine_upload
+    tasks.on_late_upload = _examine_late_upload
     for direction in Direction:
         tasks.limits[direction] = _get_samples(tasks, direction).compute_limits(number)
         if is_untrained and not (layout.is_last or tasks.limits[direction]):
@@ -125,6 +125,20 @@ def evict_claimant(tasks: StageTasks, claim: Claim, detail: str) -> None:
 
 def _get_samples(tasks: StageTasks, direction: Direction) -> FeatureSamples:
     return tasks.pool.detector.state.feature_samples.setdefault(direction, FeatureSamples())
+
+
+def _examine_late_upload(tasks: StageTasks, upload: UploadClaim) -> None:
+    """No `UploadTransfer` compares a late reply with its digest. All its bytes are the sender's."""
+
+    async def check_digest() -> None:
+        if await tasks.host.run_blocking(compute_digest, upload.payload) != upload.digest:
+            strikes = tasks.pool.strikes
+            strikes.add_strike(upload.worker_id, upload.origin, "malformed", WRONG_DIGEST_DETAIL)
+
+    codec = tasks.codecs.get_gradient_codec(upload.upload_format.codec)
+    if len(upload.payload) == codec.payload_size:
+        tasks.start_background(check_digest())
+    examine_upload(tasks, upload)
 
 
 async def _examine_upload(tasks: StageTasks, upload: UploadClaim, can_fetch: bool) -> None:
