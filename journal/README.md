@@ -159,6 +159,7 @@ Superseded by [Hash audits](hash-audits.md):
 - [A gross upload evicts without a vote](gross-uploads-are-withheld.md)
 - [Worker and verifier could disagree on a gross upload](upload-test-differed-between-machines.md)
 - [A result that changed after its test evicted an honest worker](result-changed-after-its-test.md)
+- [A late upload that contradicted its digest got no strike](late-upload-with-a-true-digest.md)
 - [An attacker gets no strike while a stage is diverged (not fixed)](no-strikes-during-a-divergence.md)
 - [Late and false evictions that remain](strikes-with-an-honest-twin.md)
 - [Three gaps around the last stage's early backward passes](early-backward-passes-and-rerouting.md)
