@@ -97,6 +97,7 @@ class Request:
     uplink: float = math.inf
     downlink: float = math.inf
     """Both as planned when the request was made. The worker can steer later estimates."""
+    max_downlink: float = 0.0
     number: int = 0
     is_relayed: bool = False
     relay_name: str | None = None
@@ -288,6 +289,7 @@ class WorkerLink:
         )
         request.on_late_reply, request.on_malformed_reply = on_late_reply, on_malformed_reply
         request.uplink, request.downlink, _ = self.timing.deadline_speed
+        request.max_downlink = self.timing.max_downlink
         if isinstance(message, WeightsDelta):
             self._blocked.setdefault(message.replica_hash, [])
         if replica_hash in self._blocked:
@@ -488,8 +490,9 @@ class WorkerLink:
             if (request.is_abandoned or request.is_superseded) and request.on_late_reply:
                 request.on_late_reply(call.result())
             if not (request.report_pause and request.report_pause(delay_seconds)):
+                total_seconds = now - request.send_time
                 timing.record_reply(
-                    request.cost, service_seconds, now - request.send_time, payload_size
+                    request.cost, service_seconds, total_seconds, payload_size, request.max_downlink
                 )
         elif type(error) is RequestError:
             logger.info("worker %d failed a task: %.200r", self.worker_id, error.detail)

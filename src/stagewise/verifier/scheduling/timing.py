@@ -192,6 +192,9 @@ class LinkTiming:
         self._net_downlink = 0.0
         """The same since the worker last declared its rate. No deadline depends on it."""
         self._downlinks = deque[float](maxlen=DOWNLINK_SAMPLE_COUNT)
+        self._declared_downlink = math.inf
+        self._max_declared_downlink = 0.0
+        """Since the start of the newest attempt."""
 
     @property
     def uplink(self) -> float:
@@ -207,6 +210,11 @@ class LinkTiming:
     def deadline_speed(self) -> Speed:
         """The one that deadlines follow. Unlike `speed`, the worker cannot steer it in a task."""
         return self.planned_speed or self.speed
+
+    @property
+    def max_downlink(self) -> float:
+        """The highest rate by which a new request can have been planned, or its auditor drawn."""
+        return max(self.deadline_speed.downlink, self.downlink, self._max_declared_downlink)
 
     @property
     def latency_seconds(self) -> float:
@@ -296,6 +304,7 @@ class LinkTiming:
         self._hand_off_seconds_sum *= PEAK_DECAY
         self._hand_off_count *= PEAK_DECAY
         self.audit_delay_seconds *= SLOWNESS_DECAY
+        self._max_declared_downlink = 0.0
         self._slowness = {
             kind: item if kind in SHARE_KINDS else SLOWNESS_DECAY * item
             for kind, item in self._slowness.items()
@@ -304,7 +313,8 @@ class LinkTiming:
     def set_declared_downlink(self, bytes_per_second: float) -> None:
         """A lie gains nothing: a low rate reduces its work, and a high one its deadlines."""
         rate = min(max(bytes_per_second, MIN_BYTES_PER_SECOND), MAX_BYTES_PER_SECOND)
-        self.downlink = self._net_downlink = rate
+        self.downlink = self._net_downlink = self._declared_downlink = rate
+        self._max_declared_downlink = max(self._max_declared_downlink, rate)
         if self._peak_download_rate:  # A first peak could extend a deadline.
             self._peak_download_rate = max(self._peak_download_rate, rate)
         self._downlinks.clear()
@@ -326,9 +336,17 @@ class LinkTiming:
         self._net_downlink = max(self._net_downlink, rate, net_rate)
 
     def record_reply(
-        self, cost: RequestCost, service_seconds: float, total_seconds: float, payload_size: int
+        self,
+        cost: RequestCost,
+        service_seconds: float,
+        total_seconds: float,
+        payload_size: int,
+        max_downlink: float = 0.0,
     ) -> None:
-        """The request was the oldest for `service_seconds`, and sent `total_seconds` ago."""
+        """The request was the oldest for `service_seconds`, and sent `total_seconds` ago.
+
+        `max_downlink` is the value of that property when the request was made.
+        """
         kind, count = cost.kind, cost.microbatch_count
         self.round_trip_seconds = min(self.round_trip_seconds, total_seconds)
         overhead = max(0.0, service_seconds - self.speed.compute_transfer_seconds(cost))
@@ -340,7 +358,11 @@ class LinkTiming:
         )
         if kind in AUDIT_KINDS:
             busy_seconds = min(service_seconds, total_seconds - self.round_trip_seconds)
-            delay = max(0.0, busy_seconds - sum(self.predict_load(cost))) / count
+            load = self.predict_load(cost)
+            # The worker can declare the higher rate again before the next draw of auditors.
+            if max_downlink > DEADLINE_RATIO * self._declared_downlink:
+                load = load._replace(downlink=min(load.downlink, cost.request_size / max_downlink))
+            delay = max(0.0, busy_seconds - sum(load)) / count
             self.audit_delay_seconds += (1 - PEAK_DECAY) * (delay - self.audit_delay_seconds)
         if kind not in HAND_OFF_KINDS:
             return
