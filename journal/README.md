@@ -279,6 +279,7 @@ Release 0.6.0:
 - [Workers that steer their own deadlines](steered-deadlines.md)
 - [Delays that block a worker's later replies](delays-that-block-a-worker.md)
 - [Slow probes excused an auditor's late deltas](late-deltas-after-slow-probes.md)
+- [A declared downlink hid late audits](declared-downlink-hid-late-audits.md)
 - [The audits' tail and needless rerouting in large stages](audit-tail-of-large-stages.md)
 - [One verified worker got a whole step](few-verified-workers-got-whole-steps.md)
 - [The slowest workers get no admitted work](slowest-workers-stay-without-shares.md)
