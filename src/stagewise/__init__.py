@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from stagewise.client import Run, RunError
 
 __all__ = ["Run", "RunError"]
-__version__ = "0.6.0"
+__version__ = "0.7.0"
 
 
 def __getattr__(name: str) -> Any:
