@@ -49,6 +49,13 @@ async def measure_wait(pool, cost, reply_seconds=60, change_link=lambda: None, e
     return seconds
 
 
+@pytest.mark.parametrize(("flow_seconds", "is_late"), [(0.0, False), (1.0, True), (20.0, False)])
+def test_sum_of_delays_is_limited_only_by_a_measured_flow(flow_seconds, is_late):
+    pool = create_pool(is_selected=False)
+    pool.flow_seconds, pool.links[0].timing.delay_seconds = flow_seconds, 2.0
+    assert (run_in_virtual_time(measure_wait(pool, AUDIT, reply_seconds=0.2)) < 0.2) == is_late
+
+
 def lower_estimates(link):
     link.connection.receive_bytes_per_second = link.timing.downlink = 100.0
 

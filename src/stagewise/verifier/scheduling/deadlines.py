@@ -97,10 +97,12 @@ class Deadlines:
         return SHARED_DELAY_RATIO * delays[max(0, 2 * len(delays) // 3 - 1)] if delays else 0.0
 
     def _check_delay_sum(self, link: WorkerLink) -> None:
+        """The limit follows the time of a flow, so it applies only once one has been measured."""
         pool, seconds = self._pool, link.predict_delay()
         limit = max(MIN_DELAY_SUM_SECONDS, DELAY_SUM_FLOW_FRACTION * pool.flow_seconds)
         if (
-            seconds > limit + self._compute_shared_delay()
+            pool.flow_seconds > 0
+            and seconds > limit + self._compute_shared_delay()
             and link.is_awaited
             and pool.can_replace(link)
         ):
