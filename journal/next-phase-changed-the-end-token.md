@@ -15,3 +15,16 @@
 The script then gave 0 of 42 trained documents. An explicit `--tokenizer` gets the key too. Exports of earlier releases lack it, so runs that began from one keep their tokens.
 
 **Test.** `next_phase_ends_text` in `tests/deployment/test_chat_run.py`.
+
+## A regression of this fix
+
+**Found by** another model tester, with raw text beside a token file of text that had the Instruct tokenizer's end token.
+
+**Symptom.** The next phase ended the raw text with that token. Of 48 held-out documents, 34 had been trained on.
+
+**Cause.** The export's end token was chosen from the `.meta.json` of the prepared sources, and raw text has none there.
+
+**Fix.** If the run has raw text, its end token wins, unless the step trained on text that had only other end tokens. The script now gives 0 of 42.
+Preferring the checkpoint's token in every run would, by reading, select the turn's token once the conversations have been moved.
+
+**Test.** `raw_text_takes_precedence`, in the same file.

@@ -59,7 +59,7 @@ None has a reproduction or a test, and a later fix may cover some.
 
 - Seen once: `a/wiki_train.txt` and `b/wiki_valid.txt` are read together.
 - Seen once: with under 16 held-out conversations, a system prompt is no template, so a classification task has no held-out loss.
-- Special tokens that only `additional_special_tokens` or `added_tokens.json` declare may be trained as text.
+- Raw text that a revision replaced by token files with another end token may get that token if a next phase adds it again.
 - After a lower `validation_fraction`, the second split of a large text source may block the leader for seconds.
 - After SIGKILL, `export` and `backup` leave their staging directory behind.
 - False reviewers took up to 24 attempts to evict.

@@ -11,3 +11,7 @@
 **Later finds.** A fourth tester showed that `prepare-data` read `unit-test-train.jsonl` with `unit-test-valid.jsonl`, because both looked like evaluation data, and refused `web-dev-train.jsonl` beside `web-train.jsonl`.
 The last split's name in a file name now decides. `StoriesValid.txt` and `s_testset.jsonl` count too. `corpus_valid.txt` beside `corpus.txt` still looks like a title.
 The tests are `has_a_split_word` and `earlier_split_word`.
+
+**A regression of that change.** A fifth model tester showed that `TrainStation.txt` beside `TestCricket.txt` was refused, and that `tinystories-valid.txt` beside `TinyStories-train.txt` and `wiki_valid_no_train_overlap.txt` were read.
+Names were cut at every capital, and any later `train` hid a split's name. Now they are cut only before a split's name that no letter follows, and only a final `train` directly after the name hides it.
+The cost is that `web-dev-docs-train.jsonl` beside `web-train.jsonl` needs a pattern again. The tests are `titles_that_begin` and two cases of the first test.

@@ -10,10 +10,15 @@ from msgspec.structs import replace
 from tokenizers import decoders
 
 from stagewise.cli.prepare_data import command
+from stagewise.data.checks import check_data
+from stagewise.data.documents import Fragment
 from stagewise.data.errors import DataError
 from stagewise.data.preparation import read_metadata
 from stagewise.data.sampler import Sampler
+from stagewise.data.sources import load_text_tokenizer
+from stagewise.data.text_sources import write_text_token_files
 from stagewise.data.token_files import open_token_file
+from stagewise.data.tokenizer import load_tokenizer
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.labels import DOCUMENT_START_FLAG, get_token_ids, mark_counted
 from tests.data.corpora import (
@@ -181,3 +186,52 @@ def test_tokens_that_only_the_settings_declare_are_those_of_transformers(tmp_pat
     file.write_text(json.dumps(settings | {"added_tokens_decoder": {size: "<think>"}}))
     with pytest.raises(DataError, match="invalid added_tokens_decoder"):
         prepare_tokens(path)
+
+
+def update_json(path, changes):
+    path.write_text(json.dumps((json.loads(path.read_text()) if path.exists() else {}) | changes))
+
+
+@pytest.mark.parametrize(
+    ("file_name", "changes"),
+    [
+        ("tokenizer_config.json", {"additional_special_tokens": ["<turn>"]}),
+        ("tokenizer_config.json", {"extra_special_tokens": ["<turn>"]}),
+        ("special_tokens_map.json", {"additional_special_tokens": ["<turn>"]}),
+        ("added_tokens.json", {"<turn>": 300}),
+    ],
+)
+def test_each_declaration_gives_the_tokens_of_transformers(tmp_path, file_name, changes):
+    write_chat_tokenizer(original := tmp_path / "tokenizer", CHAT_TEMPLATE.replace("<s>", "<turn>"))
+    update_json(original / file_name, changes)
+    path = write_conversations(tmp_path / "chat.jsonl", [["a", "b"]])
+    tokens = get_token_ids(prepare_tokens(path)).tolist()
+    (export := tmp_path / "export").mkdir()
+    for name, content in load_tokenizer(str(original)).get_files().items():
+        (export / name).write_bytes(content)
+    for tokenizer in map(transformers.AutoTokenizer.from_pretrained, (original, export)):
+        expected = tokenizer.apply_chat_template(json.loads(path.read_text())["messages"])
+        assert tokens == expected["input_ids"] and 300 in tokens
+
+
+THINK_DECLARATION = {"added_tokens_decoder": {300: {"content": "<think>", "special": False}}}
+
+
+def test_raw_text_keeps_the_token_file_of_release_0_6_0(tmp_path):
+    write_chat_tokenizer(checkpoint := tmp_path / "checkpoint")
+    (text := tmp_path / "a.txt").write_text("<think>a" * 999)
+    config = create_config(text, checkpoint=str(checkpoint))
+    expected = write_text_token_files(tmp_path, config, is_started=False)
+    update_json(checkpoint / "tokenizer_config.json", THINK_DECLARATION)
+    assert write_text_token_files(tmp_path, config, is_started=False) == expected
+    declared = {300: {"content": "FOX", "special": False}}  # Occurs in `PROBE_TEXT`.
+    update_json(checkpoint / "tokenizer_config.json", {"added_tokens_decoder": declared})
+    check_data(config)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored runs need their tokens")
+def test_raw_text_of_a_new_run_has_declared_tokens(tmp_path):
+    write_chat_tokenizer(tmp_path)
+    update_json(tmp_path / "tokenizer_config.json", THINK_DECLARATION)
+    tokenizer = load_text_tokenizer(create_config(checkpoint=str(tmp_path)))
+    assert 300 in tokenizer.encode_fragments([Fragment("<think>", True, True)]).tokens

@@ -16,6 +16,8 @@ from stagewise.data.errors import DataError
         ("pre-training-train.txt", "pre-training-valid.txt"),
         ("s_train.jsonl", "s_dev.jsonl"),
         ("StoriesTrain.txt", "StoriesValid.txt"),
+        ("TinyStories-train.txt", "tinystories-valid.txt"),
+        ("s_train.txt", "s_valid_no_train_overlap.txt"),
         ("s_trainset.jsonl", "s_testset.jsonl"),
         ("s-train/train-0.txt", "s-valid/train-0.txt"),
     ],
@@ -44,3 +46,9 @@ def test_training_file_with_an_earlier_split_word_is_accepted(tmp_path, check):
     check(str(tmp_path), files)
     with pytest.raises(DataError, match=r"web-dev-valid\.jsonl, which appears to be evaluation"):
         check(str(tmp_path), [*files, tmp_path / "web-dev-valid.jsonl"])
+
+
+@pytest.mark.parametrize("check", [check_evaluation_data, check_mixed_splits])
+def test_titles_that_begin_with_a_split_word_are_accepted(tmp_path, check):
+    names = "TrainStation", "TestCricket", "TrainingGuide", "DevOps"
+    check(str(tmp_path), [tmp_path / f"{name}.txt" for name in names])

@@ -11,7 +11,12 @@ import transformers
 from msgspec.structs import replace
 
 from stagewise.config import DataSource
-from stagewise.data.checks import count_known_tokens, describe_missing_part, find_run_tokenizer
+from stagewise.data.checks import (
+    count_known_tokens,
+    describe_missing_part,
+    find_run_tokenizer,
+    find_text_end_token,
+)
 from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
 from stagewise.data.sources import load_text_tokenizer
@@ -183,6 +188,32 @@ def test_next_phase_ends_text_with_the_token_of_the_run(root, is_explicit):
     config = RunDirectory(root / "new").read_config()
     assert load_text_tokenizer(config).end_token_id == 0
     assert transformers.AutoTokenizer.from_pretrained(config.model.checkpoint).eos_token_id == 1
+
+
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_end_token_of_raw_text_takes_precedence_over_that_of_token_files(root, is_trained):
+    sources = [root / name for name in ("data/text.bin", "data/chat.bin", "text.jsonl")]
+    config = create_config(*sources, checkpoint=str(root / "checkpoint"))
+    trained = [DataVersion(0, "", 1, end_token_ids=(0, 1))] * is_trained
+    tokenizer = find_run_tokenizer(config, (), trained)
+    assert tokenizer.end_token_id == find_text_end_token(config, (), trained, tokenizer) == 1
+    sources[-1].unlink()
+    assert find_run_tokenizer(config, [str(sources[-1])], trained).end_token_id == 1
+    assert find_run_tokenizer(config, (), trained).end_token_id == 0
+
+
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_evaluate_has_declared_tokens_only_if_the_data_had_one(root, is_trained):
+    write_chat_tokenizer(checkpoint := root / "declared")
+    settings = json.loads((file := checkpoint / "tokenizer_config.json").read_text())
+    declared = {300: {"content": "<answer>", "special": False}}
+    file.write_text(json.dumps(settings | {"added_tokens_decoder": declared}))
+    with open_committed_model(RunDirectory(root / "run")) as model:
+        model.config = create_config(checkpoint=str(checkpoint))
+        hashes = model._data.added_token_hashes if is_trained else ()
+        model._trained = [replace(model._data, added_token_hashes=hashes, chat_template_hashes=())]
+        samples = get_token_ids(model.read_corpus_samples(str(root / "text.jsonl"), 9))
+    assert (samples == 300).any() == is_trained
 
 
 def test_ledger_identifies_the_tokenizer_after_the_token_files_have_moved(root, caplog):

@@ -23,6 +23,7 @@ from stagewise.data.sources import (
     check_token_range,
     find_token_files,
     get_read_options,
+    load_text_tokenizer,
 )
 from stagewise.data.tokenizer import (
     BYTES_NAME,
@@ -117,12 +118,17 @@ def find_run_tokenizer(
     tokenizer = next(
         (item for item in candidates if not describe_missing_part(config, trained, item)), default
     )
-    tokenizer.end_token_id = _select_text_end_token(config, metadata, trained, default.end_token_id)
+    tokenizer.end_token_id = _select_text_end_token(
+        config, text_paths, metadata, trained, default.end_token_id
+    )
     return tokenizer
 
 
 def find_text_end_token(
-    config: RunConfig, trained: Sequence[DataVersion], tokenizer: Tokenizer
+    config: RunConfig,
+    text_paths: Container[str],
+    trained: Sequence[DataVersion],
+    tokenizer: Tokenizer,
 ) -> int:
     """Returns the end token of the run's text, for a `tokenizer` that replaces the run's."""
     default = tokenizer
@@ -130,19 +136,38 @@ def find_text_end_token(
         original = load_checkpoint_tokenizer(config.model.checkpoint)
         if original and original.fingerprint == tokenizer.fingerprint:
             default = original
-    return _select_text_end_token(config, _read_all_metadata(config), trained, default.end_token_id)
+    metadata = _read_all_metadata(config)
+    return _select_text_end_token(config, text_paths, metadata, trained, default.end_token_id)
+
+
+def _find_raw_text_end_token(config: RunConfig, text_paths: Container[str]) -> int | None:
+    """Returns None unless the run itself tokenizes one of its sources."""
+    for source in config.data.sources:
+        with contextlib.suppress(CheckpointError, DataError):
+            if source.path in text_paths or not find_token_files(
+                source.path, config.data.reader_version
+            ):
+                return load_text_tokenizer(config).end_token_id
+    return None
 
 
 def _select_text_end_token(
     config: RunConfig,
+    text_paths: Container[str],
     metadata: list[TokenFileMetadata],
     trained: Sequence[DataVersion],
     default_id: int,
 ) -> int:
-    """The last revision with text decides. Its `end_token_ids` include those that end a turn."""
+    """The last revision with text decides. Its `end_token_ids` include those that end a turn.
+
+    Raw text takes precedence over token files, because a next phase tokenizes it again.
+    """
     text_ids = [item.end_token_id for item in metadata if not item.counted_token_count]
     turn_ids = {item.end_token_id for item in metadata if item.counted_token_count}
     version = next((item for item in reversed(trained) if item.has_text), None)
+    raw_id = _find_raw_text_end_token(config, text_paths)
+    if raw_id is not None and (version is None or raw_id in (version.end_token_ids or [raw_id])):
+        return raw_id
     if version is None or not version.end_token_ids:
         return text_ids[0] if text_ids and (version or not trained) else default_id
     recorded_ids = candidate_ids = list(version.end_token_ids)

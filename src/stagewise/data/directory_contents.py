@@ -17,8 +17,15 @@ from stagewise.data.paths import (
 _SPLIT_NAMES = "val|valid|validation|test|eval|evaluation|held[-_]?out|hold[-_]?out"
 HELD_OUT_FILE_PATTERN = re.compile(rf"(?<![a-z])({_SPLIT_NAMES})(?![a-z])")
 HELD_OUT_NAME_PATTERN = re.compile(rf"({_SPLIT_NAMES}|dev)([-_]?(set|data|split|\d.*))?")
-SPLIT_PATTERN = re.compile(rf"(?<![a-z])(?:(train|training)|{_SPLIT_NAMES}|dev)(?:set)?(?![a-z])")
-WORD_START_PATTERN = re.compile(r"(?<=[a-z])(?=[A-Z])")
+_TRAINING_SUFFIX = r"[-_. ]train(?:ing)?(?![-_ ]?[a-z])"
+SPLIT_PATTERN = re.compile(
+    rf"(?<![a-z])(?:(train|training)|(?:{_SPLIT_NAMES}|dev)(?!{_TRAINING_SUFFIX}))(?:set)?(?![a-z])"
+)
+"""Omits the `dev` of `web-dev-train.txt`, which is part of the corpus's name."""
+SPLIT_START_PATTERN = re.compile(
+    rf"(?<=[a-z])(?=[A-Z])(?=(?i:(?:train|training|{_SPLIT_NAMES}|dev)(?:set)?(?![a-z])))"
+)
+"""Matches in `StoriesValid.txt`, but not in `TrainStation.txt`."""
 DESCRIPTION_FILE_PATTERN = re.compile(r"readme.*|licen[cs]e.*|merges\.txt|vocab\.txt|.*\.json")
 
 
@@ -102,18 +109,15 @@ def _list_held_out_names(names: list[Path]) -> list[Path]:
     prefixes = {item.string[: item.start()] for items in matches for item in items if item[1]}
     return [
         name
-        for name in names
+        for name, items in zip(names, matches, strict=True)
         if _is_held_out(name)
-        or any(
-            not item[1] and item.string[: item.start()] in prefixes
-            for item in _find_split_words(str(name.parent if _is_training_file(name) else name))
-        )
+        or any(not item[1] and item.string[: item.start()] in prefixes for item in items)
     ]
 
 
 def _find_split_words(text: str) -> list[re.Match[str]]:
     """Group 1 matches only a training split."""
-    return list(SPLIT_PATTERN.finditer(WORD_START_PATTERN.sub("_", text).lower()))
+    return list(SPLIT_PATTERN.finditer(SPLIT_START_PATTERN.sub("_", text).lower()))
 
 
 def _is_training_file(name: Path) -> bool:

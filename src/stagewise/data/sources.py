@@ -32,6 +32,7 @@ from stagewise.data.tokenizer import (
     ByteTokenizer,
     Tokenizer,
     load_checkpoint_tokenizer,
+    omit_declared_tokens,
 )
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.model.labels import UNCOUNTED_FLAG, get_token_ids
@@ -218,7 +219,9 @@ def get_read_options(config: RunConfig) -> ReadOptions:
 
 
 def load_text_tokenizer(config: RunConfig) -> Tokenizer:
-    return load_checkpoint_tokenizer(config.model.checkpoint) or ByteTokenizer()
+    """A stored run and its next phase tokenize their text again, and must get the same tokens."""
+    tokenizer = load_checkpoint_tokenizer(config.model.checkpoint)
+    return omit_declared_tokens(tokenizer) if tokenizer else ByteTokenizer()
 
 
 def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:
@@ -315,7 +318,7 @@ def _load_default_corpus(checkpoint: str | None) -> Shard:
     name = f"the default corpus ({root})"
     tokenizer = load_checkpoint_tokenizer(checkpoint)
     if tokenizer is not None and tokenizer.fingerprint != BYTES_NAME:
-        return _tokenize_files(name, files, ReadOptions(), tokenizer)
+        return _tokenize_files(name, files, ReadOptions(), omit_declared_tokens(tokenizer))
     tokens = np.frombuffer(b"".join(file.read_bytes() for file in files), np.uint8)
     content_hash = blake3(tokens.data).hexdigest()
     metadata = TokenFileMetadata(

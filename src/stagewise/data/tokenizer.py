@@ -13,7 +13,7 @@ import os
 import re
 import secrets
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
@@ -35,7 +35,8 @@ COMPANION_FILE_NAMES = (
     "generation_config.json",
 )
 OVERRIDING_KEYS = ("auto_map", "add_bos_token", "add_eos_token", "add_prefix_space", "from_slow")
-ADDED_TOKEN_FLAGS = ("single_word", "lstrip", "rstrip", "normalized", "special")
+ADDED_TOKENS_FILE_NAME = "added_tokens.json"
+DECODER_KEY = "added_tokens_decoder"
 END_TOKEN_KEY = "stagewise_end_token_id"
 """In an export's `tokenizer_config.json`, if `eos_token` is not the end token of the run's text."""
 CONTEXT_WORD = "a"
@@ -110,8 +111,24 @@ def load_checkpoint_tokenizer(checkpoint: str | None) -> Tokenizer | None:
     return load_tokenizer(checkpoint)
 
 
+def omit_declared_tokens(tokenizer: Tokenizer, trained_ids: Iterable[int] = ()) -> Tokenizer:
+    """Returns the tokenizer of `tokenizer.json` alone, as releases up to 0.6.0 loaded it.
+
+    The tokens of the other files stay if the end token or one of `trained_ids` is among them.
+    """
+    if not isinstance(tokenizer, HuggingFaceTokenizer) or not tokenizer.declared_token_ids:
+        return tokenizer
+    end_token_id = tokenizer.end_token_id
+    reduced = HuggingFaceTokenizer(
+        tokenizer.name, end_token_id, tokenizer.parses_special_tokens, adds_declared_tokens=False
+    )
+    is_unused = tokenizer.declared_token_ids.isdisjoint(trained_ids)
+    return reduced if is_unused and end_token_id < reduced.vocabulary_size else tokenizer
+
+
 def hash_encoding(tokenizer: Tokenizer) -> str:
     """Distinguishes tokenizers that share a vocabulary, but encode text differently."""
+    tokenizer = omit_declared_tokens(tokenizer)  # Token files of earlier releases keep their hash.
     try:
         tokens = tokenizer.encode_fragments([Fragment(PROBE_TEXT, True, False)]).tokens
     except Exception:  # The library raises the base class if a character has no token.
@@ -180,9 +197,11 @@ class HuggingFaceTokenizer:
         location: str,
         end_token: str | int | None,
         parse_special_tokens: bool,
+        adds_declared_tokens: bool = True,
     ) -> None:
         self.name, self.parses_special_tokens = location, parse_special_tokens
         self._tokenizer = _open_tokenizer_file(location)
+        self.declared_token_ids = self._add_declared_tokens() if adds_declared_tokens else set()
         # A stored truncation length would silently discard the rest of each document.
         self._tokenizer.no_truncation()
         self._tokenizer.no_padding()
@@ -248,6 +267,9 @@ class HuggingFaceTokenizer:
         # A model's own class, or one of these keys, replaces parts of `tokenizer.json` at loading.
         settings = {key: value for key, value in settings.items() if key not in OVERRIDING_KEYS}
         settings["tokenizer_class"] = "PreTrainedTokenizerFast"
+        if self.declared_token_ids:  # Fixes their IDs, whichever file declared them.
+            added = sorted(self._tokenizer.get_added_tokens_decoder().items())
+            settings[DECODER_KEY] = {key: token.__getstate__() for key, token in added}
         special_tokens = dict(self.load_with_transformers().special_tokens_map)
         # The class of a `model_type` has default tokens, which it would add to the vocabulary.
         for key, token in list(special_tokens.items()):
@@ -267,6 +289,17 @@ class HuggingFaceTokenizer:
         if (token := settings.get("eos_token")) and self._get_token_id(token) != self.end_token_id:
             settings[END_TOKEN_KEY] = self.end_token_id
         return files | {"tokenizer_config.json": json.dumps(settings, indent=2).encode()}
+
+    def _add_declared_tokens(self) -> set[int]:
+        """Adds the tokens of `transformers` that `tokenizer.json` lacks, and returns their IDs."""
+        known = self._tokenizer.get_added_tokens_decoder()
+        # The import of `transformers` takes seconds.
+        if _read_declared_tokens(self.name) <= {token.content for token in known.values()}:
+            return set()
+        with contextlib.suppress(DataError):  # Conversations and exports report this error.
+            added = sorted(self.load_with_transformers().added_tokens_decoder.items())
+            self._tokenizer.add_tokens([token for key, token in added if key not in known])
+        return self._tokenizer.get_added_tokens_decoder().keys() - known.keys()
 
     def _get_token_id(self, token: str | dict[str, Any]) -> int | None:
         return self._tokenizer.token_to_id(token["content"] if isinstance(token, dict) else token)
@@ -297,9 +330,10 @@ class HuggingFaceTokenizer:
         with tempfile.TemporaryDirectory() as directory:
             for name, content in self._read_files().items():
                 replace_file(Path(directory, name), content, is_durable=False)
-            with contextlib.suppress(HubUnreachableError):
-                if model_settings := read_model_json(self.name, "config.json"):
-                    Path(directory, "config.json").write_text(json.dumps(model_settings))
+            for name in ("config.json", ADDED_TOKENS_FILE_NAME):
+                with contextlib.suppress(HubUnreachableError):
+                    if settings := read_model_json(self.name, name):
+                        Path(directory, name).write_text(json.dumps(settings))
             try:
                 return transformers.AutoTokenizer.from_pretrained(
                     directory, trust_remote_code=False
@@ -340,29 +374,31 @@ def _open_tokenizer_file(location: str) -> Any:
     if path is None:
         raise DataError(f"{location} is not a directory or hub model with a {TOKENIZER_FILE_NAME}")
     try:
-        tokenizer = tokenizers.Tokenizer.from_str(path.read_text(encoding="utf-8-sig"))
+        return tokenizers.Tokenizer.from_str(path.read_text(encoding="utf-8-sig"))
     except Exception as error:  # The library raises the base class for every parse error.
         raise DataError(f"{path} is not a valid tokenizer: {error}") from error
-    _add_declared_tokens(tokenizer, location)
-    return tokenizer
 
 
-def _add_declared_tokens(tokenizer: Any, location: str) -> None:
-    """Like `transformers`, adds the tokens that only `tokenizer_config.json` has."""
-    import tokenizers
-
+def _read_declared_tokens(location: str) -> set[str]:
+    """Returns the tokens that `transformers` adds if `tokenizer.json` lacks them."""
     settings = read_model_json(location, "tokenizer_config.json") or {}
-    known = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
     try:
-        declared = settings.get("added_tokens_decoder") or {}
-        for entry in (declared[key] for key in sorted(declared, key=int)):
-            if entry["content"] not in known:
-                flags = {name: entry[name] for name in ADDED_TOKEN_FLAGS if name in entry}
-                tokenizer.add_tokens([tokenizers.AddedToken(entry["content"], **flags)])
-    except (KeyError, TypeError, ValueError) as error:
+        declared = {item["content"] for item in (settings.get(DECODER_KEY) or {}).values()}
+        if DECODER_KEY not in settings:
+            with contextlib.suppress(HubUnreachableError):
+                declared.update(read_model_json(location, ADDED_TOKENS_FILE_NAME) or {})
+            with contextlib.suppress(HubUnreachableError):
+                settings |= read_model_json(location, "special_tokens_map.json") or {}
+        for key in ("additional_special_tokens", "extra_special_tokens"):
+            entries = settings.get(key) or ()
+            for item in entries.values() if isinstance(entries, dict) else entries:
+                declared.add(item["content"] if isinstance(item, dict) else item)
+    except (AttributeError, KeyError, TypeError) as error:
         raise DataError(
-            f"the tokenizer_config.json of {location} has an invalid added_tokens_decoder: {error}"
+            f"the tokenizer_config.json of {location} has an invalid {DECODER_KEY} or list of "
+            f"special tokens: {error}"
         ) from error
+    return declared
 
 
 def _hide_special_pieces(tokenizer: Any) -> Any:

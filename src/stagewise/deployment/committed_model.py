@@ -32,7 +32,7 @@ from stagewise.data.errors import DataError, NoHeldOutDataError
 from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
 from stagewise.data.text_sources import read_text_token_files
-from stagewise.data.tokenizer import Tokenizer, load_tokenizer
+from stagewise.data.tokenizer import Tokenizer, load_tokenizer, omit_declared_tokens
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exports.checkpoint_metadata import (
     METADATA_DIRECTORY_NAME,
@@ -133,9 +133,12 @@ class CommittedModel:
                 )
             lineage = read_lineage(self._run_directory, self._run_directory.read_config())
             versions = [*lineage.versions, *(self._trained or filter(None, [self._data]))]
-            if tokenizer and _parses_special_tokens(versions):
-                return load_tokenizer(tokenizer.name, tokenizer.end_token_id, True)
-            return tokenizer
+            if tokenizer is None:
+                return None
+            if _parses_special_tokens(versions):
+                tokenizer = load_tokenizer(tokenizer.name, tokenizer.end_token_id, True)
+            trained_ids = {key for item in versions for key, _ in item.added_token_hashes}
+            return omit_declared_tokens(tokenizer, trained_ids)
 
         return read_evaluation_samples(
             path, max_count, self.config, self._data, find_tokenizer, self._trained
@@ -210,7 +213,9 @@ class CommittedModel:
             end_token_ids = match_data_tokenizer(self.config, self._data, tokenizer)
             self._check_completeness(tokenizer, is_explicit)
             if is_explicit:
-                tokenizer.end_token_id = find_text_end_token(self.config, self._trained, tokenizer)
+                tokenizer.end_token_id = find_text_end_token(
+                    self.config, self._text_token_files, self._trained, tokenizer
+                )
             end_token_ids = tuple(dict.fromkeys(self._end_token_ids)) or end_token_ids
             overrides.setdefault("bos_token_id", tokenizer.start_token_id)
             overrides = add_end_tokens(overrides, end_token_ids)
