@@ -733,6 +733,7 @@ Up to release 0.5.0:
 
 - [Targets, misses and earlier figures from the manual](targets-and-earlier-figures.md)
 - [Changed tests, reviewed by someone who did not change them](review-of-changed-tests.md)
+- [The model testers' reproduction scripts on release 0.7.0](regression-scripts-of-0.7.0.md)
 - [A planted bug reached the weights only for some routings](planted-bug-depended-on-the-routing.md)
 - [Random sequences of the operator's commands](command-sequences.md)
 - [An expected failure accepted any violation](hidden-violations.md)
