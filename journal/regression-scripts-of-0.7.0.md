@@ -63,7 +63,7 @@ and `export_has_other_chat_template` and `loss_without_counted_tokens` again gav
 |---|---|---|
 | `loss_without_counted_tokens` | Its long conversations are refused | `step_without_a_counted_token` |
 | `slow_upload_source` | On four cores too, the slow auditor is never asked, as [intended](replaced-senders.md) | `withheld_upload_is_not_fetched` |
-| `text_directory_split` | Its periodic text counts as near-duplicates, so there is no held-out loss | `split_into_disjoint_windows` |
+| `text_directory_split` | Its periodic text counts as near-duplicates, so there is no held-out loss | `holds_out_a_part_of_each_file` |
 | `hung_source_blocks_load` | The disk never hung. The script expects a returning verifier to load its stage, and intercepts only `read`. | `source_that_hangs_during_a_download` |
 | `eviction_waits_for_attempt` | It waits for four strikes. In a repetition, the attacker was evicted after two. | `last_strike_during_a_pause` |
 | `no_donor_for_stalled_stage` | It expects the capacity to decide a newcomer's stage, and the number of enrolments does | `stalled_stage_gets_its_raised_quorum` |
