@@ -159,14 +159,14 @@ def stage_directory(destination: Path, last_name: str, is_private: bool = False)
 
 
 @contextlib.contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    """Exclude other commands that write to `directory`."""
+def lock_directory(directory: Path, is_blocking: bool = False) -> Iterator[None]:
+    """Exclude other commands that write to `directory`. `is_blocking` waits for them."""
     import fcntl  # Windows, which runs only workers, has no such module.
 
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
         except BlockingIOError as error:
             raise OSError(f"another command is writing to {directory}") from error
         yield

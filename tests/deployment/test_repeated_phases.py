@@ -3,13 +3,17 @@
 import json
 import re
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
+from stagewise.deployment import control
 from stagewise.deployment.access import provisioning
+from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.phases import derived_run, succession
 from stagewise.deployment.phases.predecessor import Predecessor, read_inheritance
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import lock_directory
 from stagewise.protocol.inheritance import MAX_INHERITANCE_BYTES
 from tests.cluster import invoke_command, run_command
 from tests.deployment.machines import Machines, wait_until
@@ -114,6 +118,48 @@ def test_ended_run_has_one_successor_and_issues_nothing(machines, monkeypatch):
     machines.kill_nodes()
     for command in ("invite", "rotate-credentials"):
         assert "has ended" in invoke_command(command, first, expected_status=1)
+
+
+def test_waiting_start_refuses_a_phase_that_is_abandoned_between_its_requests(
+    tmp_path, monkeypatch
+):
+    def assert_succession_is_locked():
+        with (
+            pytest.raises(OSError, match="another command"),
+            lock_directory(machines.operator / "credentials"),
+        ):
+            pass
+
+    def request_start(*arguments, **options):
+        assert_succession_is_locked()
+        assert not (tmp_path / "third").exists(), "StartRun was sent after --abandon-phase"
+        raise control.NoLeaderError({}, is_stopped=True)
+
+    def request_end(*arguments, request_change=succession.request_change):
+        assert_succession_is_locked()
+        return request_change(*arguments)
+
+    def abandon_phase(seconds):
+        monkeypatch.undo()
+        monkeypatch.setattr(succession, "request_change", request_end)
+        run_id = second.load_authority().run_id
+        invoke_command(*create_command(machines, "third"), "--abandon-phase", run_id)
+        monkeypatch.setattr(control, "call_leader", request_start)
+
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.start_worker("worker", machines.create_invitation())
+        machines.wait_for_more_steps(1)
+        machines.pause_run()
+        invoke_command(*create_command(machines, "second"))
+        second = RunDirectory(tmp_path / "second")
+        monkeypatch.setattr(control, "call_leader", request_start)
+        monkeypatch.setattr(
+            control, "time", SimpleNamespace(monotonic=lambda: 0, sleep=abandon_phase)
+        )
+        with pytest.raises(DeploymentError, match="lacks the workers"):
+            control.start_run(second)
+    assert read_inheritance(RunDirectory(tmp_path / "third"))
 
 
 def test_verifiers_keep_their_names_and_no_phase_has_outdated_settings(machines, monkeypatch):

@@ -69,7 +69,7 @@ from stagewise.deployment.phases.derived_run import (
     update_initial_weights,
 )
 from stagewise.deployment.phases.lineage import read_lineage, store_lineage
-from stagewise.deployment.phases.predecessor import Predecessor, read_predecessor
+from stagewise.deployment.phases.predecessor import Predecessor, lock_succession, read_predecessor
 from stagewise.deployment.phases.succession import (
     Abandonment,
     begin_succession,
@@ -343,7 +343,9 @@ def _take_over_workers(
     """It follows every check of the settings and the data, so that a mistake ends no run."""
     from stagewise.deployment.run_data import prepare_sampler, publish_data
 
-    if (ended := end_predecessor(run_directory, predecessor, config, abandonment)) is None:
+    with lock_succession(predecessor if abandonment.run_id else None):
+        ended = end_predecessor(run_directory, predecessor, config, abandonment)
+    if ended is None:
         return
     source = RunDirectory(Path(predecessor.directory))
     if not predecessor.inheritance and update_initial_weights(run_directory, source, ended, config):

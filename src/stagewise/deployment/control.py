@@ -15,7 +15,11 @@ from stagewise.deployment.ledger.reported_position import (
     store_reported_position,
 )
 from stagewise.deployment.ledger.stored_status import read_stored_status
-from stagewise.deployment.phases.predecessor import read_inheritance
+from stagewise.deployment.phases.predecessor import (
+    lock_succession,
+    read_inheritance,
+    read_predecessor,
+)
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.files import replace_file
 from stagewise.protocol.base import Done, Message, RequestError
@@ -199,18 +203,20 @@ def start_run(run_directory: RunDirectory, allows_outdated: bool = False) -> boo
             f"{run_directory.path} is a bundle, or its run has already started. Nodes that restart "
             "continue the run by themselves. After the loss of every disk, use `stagewise restore`."
         )
-    inheritance = read_inheritance(run_directory, allows_outdated)
-    request = StartRun(run_directory.load_any_credentials().run_id, inheritance)
+    run_id = run_directory.load_any_credentials().run_id
     deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
     while True:
         try:
-            call_leader(run_directory, request, Done, config=config)
+            with lock_succession(read_predecessor(run_directory)):
+                # `--abandon-phase` can succeed between two requests.
+                request = StartRun(run_id, read_inheritance(run_directory, allows_outdated))
+                call_leader(run_directory, request, Done, config=config)
+                replace_file(run_directory.new_run_marker, PENDING_START)
             break
         except NoLeaderError as error:
             if time.monotonic() >= deadline:
                 raise DeploymentError(f"{error}. Start one, and repeat the command.") from error
             time.sleep(START_RETRY_SECONDS)
-    replace_file(run_directory.new_run_marker, PENDING_START)
     deadline = time.monotonic() + FIRST_EPOCH_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
         with contextlib.suppress(NoLeaderError):

@@ -9,8 +9,8 @@ import msgspec
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger.quorum_read import open_ledger
 from stagewise.deployment.phases.successor import Successor, find_successor, read_source_identity
-from stagewise.deployment.run_directory import RunDirectory
-from stagewise.files import write_json
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.files import lock_directory, write_json
 from stagewise.protocol.inheritance import decode_inheritance
 from stagewise.storage.errors import StorageError
 
@@ -61,6 +61,18 @@ def read_predecessor(run_directory: RunDirectory) -> Predecessor | None:
     except (msgspec.DecodeError, ValueError) as error:
         raise DeploymentError(f"{path} is damaged: {error}") from None
     return predecessor
+
+
+def lock_succession(predecessor: Predecessor | None) -> contextlib.AbstractContextManager[None]:
+    """Serialize `start` and `--abandon-phase`, each from its check to its write.
+
+    The lock is on the predecessor's `credentials/`, because other commands lock its root.
+    """
+    if predecessor:
+        source = RunDirectory(Path(predecessor.directory))
+        if (path := source.get_credentials_directory(OPERATOR_NAME).parent).is_dir():
+            return lock_directory(path, is_blocking=True)
+    return contextlib.nullcontext()
 
 
 def read_inheritance(run_directory: RunDirectory, allows_outdated: bool = False) -> bytes:
