@@ -19,7 +19,12 @@ from stagewise.deployment.phases.derivation import PARTIAL_PREFIX, get_weights_p
 from stagewise.deployment.phases.lineage import Lineage, store_lineage
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import create_temporary_directory, rename_tree
-from stagewise.protocol.settings import SettingValues, flatten_config, group_sections
+from stagewise.protocol.settings import (
+    STORED_RUN_DEFAULTS,
+    SettingValues,
+    flatten_config,
+    group_sections,
+)
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import select_members
 
@@ -35,15 +40,15 @@ class DerivedRun(NamedTuple):
     """They outrank a run file."""
     lineage: Lineage
     replaced_values: SettingValues
-    """The source's values of the keys that are "auto" in `config`."""
+    """The source's values of the keys that have this release's default in `config`."""
 
     def describe_changes(self, config: RunConfig) -> Iterator[str]:
-        """Yield a line for each replaced value that is still "auto" in the final `config`."""
-        values = flatten_config(config)
+        """Yield a line for each replaced value whose default is still in the final `config`."""
+        values, defaults = flatten_config(config), flatten_config(self.config)
         for key, value in self.replaced_values.items():
-            if values[key] == "auto":
-                text = str(value).lower()
-                yield f'Changed {key}: {text} -> "auto". To keep it, pass --set {key}={text}.'
+            if values[key] == defaults[key]:
+                old, new = format_value(value), format_value(values[key])
+                yield f"Changed {key}: {old} -> {new}. To keep it, pass --set {key}={old}."
 
 
 class Provenance(msgspec.Struct, frozen=True):
@@ -94,26 +99,31 @@ def export_initial_weights(
         f"optimizer.learning_rate={config.optimizer.learning_rate}",
         f"model.sequence_length={config.model.sequence_length}",
     )
-    values = flatten_config(config)
-    replaced = {key: values[key] for key in _list_automatic_keys(config)}
-    automatic = (f"{key}=auto" for key in replaced)
+    values, defaults = flatten_config(config), dict(_list_changed_defaults(config))
+    replaced = {key: values[key] for key in defaults}
+    updated = (f"{key}={value}" for key, value in defaults.items())
     # `local` replaces this setting with its own number of workers.
     reverted = [f"{WORKER_COUNT_KEY}=auto"] if source.is_local_run() else []
-    config = load_config(overrides=[*overrides, *kept, *automatic, *reverted], base=config)
+    config = load_config(overrides=[*overrides, *kept, *updated, *reverted], base=config)
     # `state` can follow a rollback or an unpinning that has removed the exported step's periods.
     return DerivedRun(config, overrides, extend_lineage(source, model.state, step), replaced)
 
 
-def _list_automatic_keys(config: RunConfig) -> Iterator[str]:
-    """Yield the keys with the defaults of releases up to 0.6.0, which ignored the run."""
+def _list_changed_defaults(config: RunConfig) -> Iterator[tuple[str, int | str]]:
+    """Yield each key that has an outdated default of releases up to 0.6.0, and its new value."""
     from stagewise.data.checks import has_conversations
 
     optimizer, default = config.optimizer, OptimizerConfig()
     names = "warmup_steps", "decay_steps", "decay_start_step", "restart_steps"
     if all(getattr(optimizer, name) == getattr(default, name) for name in names):
-        yield from ("optimizer.warmup_steps", "optimizer.decay_steps")
+        yield "optimizer.warmup_steps", "auto"
+        yield "optimizer.decay_steps", "auto"
     if config.data.mask_documents is False and not has_conversations(config):
-        yield "data.mask_documents"
+        yield "data.mask_documents", "auto"
+    values, defaults = flatten_config(config), flatten_config(RunConfig())
+    for key in (WORKER_COUNT_KEY, "verification.auditor_count"):
+        if values[key] == STORED_RUN_DEFAULTS[key]:
+            yield key, defaults[key]
 
 
 def update_initial_weights(
