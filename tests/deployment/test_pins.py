@@ -98,6 +98,23 @@ def test_stopped_local_run_is_pinned_and_a_lost_pin_blocks_no_backup(tmp_path, c
     assert invoke_command("checkpoint", "list", copy).split()[:3] == ["0", "pinned", "14"]
     assert export_weights(copy, tmp_path / "model", 0) == export_weights(run, tmp_path / "model", 0)
 
+    # A pinned step can also be damaged in the backup.
+    (backup / "blobs" / state.get_pinned_blobs()[0][-1]).write_bytes(b"damaged")
+    copy = tmp_path / "second-copy"
+    assert "pinned step 0" in invoke_command("restore", backup, copy, expected_status=1)
+    output = invoke_command("restore", backup, copy, "--allow-outdated")
+    assert "omits the damaged pinned step 0" in output
+    assert not read_current_state(RunDirectory(copy)).pinned_steps
+    assert "14 committed steps" in invoke_command("audit", copy)
+    assert export_weights(copy, tmp_path / "model", 14) == export_weights(
+        run, tmp_path / "model", 14
+    )
+    (backup / "blobs" / state.get_current_blobs(0)[0]).write_bytes(b"damaged")
+    output = invoke_command(
+        "restore", backup, tmp_path / "third-copy", "--allow-outdated", expected_status=1
+    )
+    assert "damaged or missing blob" in output
+
 
 @pytest.mark.parametrize("step", [0, 4])
 def test_restored_run_does_not_retain_a_pinned_step_that_its_backup_omits(tmp_path, step):

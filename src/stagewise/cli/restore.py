@@ -48,7 +48,7 @@ ENDED_WARNING = (
     "--allow-outdated",
     "allows_outdated",
     is_flag=True,
-    help="Restore even if a source of later evictions and revocations cannot be read.",
+    help="Restore even if a pinned step, or a source of later bans, cannot be read.",
 )
 def command(
     backup_directory: Location,

@@ -87,7 +87,7 @@ def restore_backup(
     """Fill the verifiers of `run_directory`, from which the other nodes copy what they need.
 
     `survivors` are further directories that may have later evictions and revocations. Without
-    `allows_outdated`, an unreadable source of those is an error.
+    `allows_outdated`, an unreadable source of those is an error, and so is a damaged pinned step.
     """
     with open_backup_files(source) as backup:
         manifest, state = read_backup(source, backup)
@@ -101,9 +101,10 @@ def restore_backup(
         members = _select_members(recorded, exclusions.latest_state, run_directory, names)
         cluster = select_members(run_directory.read_config().cluster, members)
         holder_names = [name for name in names if name in get_verifier_addresses(cluster)]
-        _copy_blobs(
-            source, run_directory, _assign_blobs(state, holder_names, manifest.omitted_steps)
+        damaged_steps = _copy_steps(
+            source, run_directory, state, holder_names, manifest.omitted_steps, allows_outdated
         )
+        omitted_steps = *manifest.omitted_steps, *damaged_steps
         _rename_monitoring_directories(run_directory)
         # No source shows that it is complete. Only a local run's workers are all the operator's.
         is_bundle = FIRST_COORDINATOR_NAME not in run_directory.list_credential_names()
@@ -117,7 +118,7 @@ def restore_backup(
             deployed = run_directory.read_config()
             settings = revert_derived_settings(RunDirectory(backup), state.settings, deployed)
         records = list_carried_records(
-            state, restore, manifest.omitted_steps, exclusions, succession, is_paused, settings
+            state, restore, omitted_steps, exclusions, succession, is_paused, settings
         )
         for name in names:
             directory = run_directory.get_node_directory(name)
@@ -132,8 +133,39 @@ def restore_backup(
         sum(record.is_pinned for record in records if isinstance(record, CheckpointPin)),
         list(get_verifier_addresses(cluster)),
         succession.run_id if succession else None,
-        exclusions.list_warnings(),
+        exclusions.list_warnings()
+        + [f"the restore omits the damaged pinned step {step}." for step in damaged_steps],
     )
+
+
+def _copy_steps(
+    source: Location,
+    run_directory: RunDirectory,
+    state: LedgerState,
+    verifier_names: list[str],
+    omitted_steps: Collection[int],
+    allows_outdated: bool,
+) -> list[int]:
+    """Copy the last step and the pinned ones. Return the pinned steps that are damaged."""
+    current = [state.get_current_blobs(index) for index in range(len(state.holders))]
+    _copy_blobs(source, run_directory, _assign_blobs(state, verifier_names, current))
+    damaged_steps = []
+    for step, stages in state.get_retained_stages().items():
+        if step not in state.pinned_steps or step in omitted_steps:
+            continue
+        remaining = [
+            [blob_id for blob_id in stage.blob_ids if blob_id not in copied_ids]
+            for stage, copied_ids in zip(stages, current, strict=True)
+        ]
+        try:
+            _copy_blobs(source, run_directory, _assign_blobs(state, verifier_names, remaining))
+        except DeploymentError as error:
+            if not allows_outdated:
+                raise DeploymentError(
+                    f"{error}. To restore without the pinned step {step}, pass --allow-outdated."
+                ) from error
+            damaged_steps.append(step)
+    return damaged_steps
 
 
 def _copy_blobs(
@@ -254,16 +286,13 @@ def _quarantine_partial_restore(run_directory: RunDirectory, verifier_names: lis
 
 
 def _assign_blobs(
-    state: LedgerState, verifier_names: list[str], omitted_steps: Collection[int]
+    state: LedgerState, verifier_names: list[str], stage_blobs: list[list[BlobId]]
 ) -> dict[str, list[BlobId]]:
     """Give each stage to its holders among `verifier_names`, or else to the first of these."""
     assigned: dict[str, list[BlobId]] = {name: [] for name in verifier_names}
     for stage_index, holders in enumerate(state.holders):
         for name in assigned.keys() & holders or verifier_names[:1]:
-            assigned[name] += state.get_current_blobs(stage_index)
-            for step, stages in state.get_retained_stages().items():
-                if step in state.pinned_steps and step not in omitted_steps:
-                    assigned[name] += stages[stage_index].blob_ids
+            assigned[name] += stage_blobs[stage_index]
     return {name: list(dict.fromkeys(blob_ids)) for name, blob_ids in assigned.items()}
 
 
