@@ -139,8 +139,13 @@ def test_eviction_without_a_surviving_record_outlives_a_restore(lost_run, tmp_pa
     assert read_state(tmp_path / "bundle/nodes/verifier-0").evictions
 
 
-@pytest.mark.parametrize("lost_name", [None, "coordinator-0", "verifier-0"])
-def test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes(tmp_path, lost_name):
+@pytest.mark.parametrize(
+    ("lost_name", "check"),
+    [(None, "gross"), *((name, OPERATOR_CHECK) for name in (None, "coordinator-0", "verifier-0"))],
+)
+def test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes(
+    tmp_path, lost_name, check
+):
     with Machines(tmp_path, 1) as machines:
         machines.start_run()
         worker_id = start_worker(machines, "worker", machines.create_invitation())
@@ -153,14 +158,19 @@ def test_eviction_that_only_status_has_seen_outlives_the_loss_of_all_nodes(tmp_p
             machines.kill_nodes("coordinator-0")
             machines.start_nodes("coordinator-0")
         for _ in range(2):
-            machines.wait_for_status(lambda s: s["workers"] and (is_standby or s["is_current"]))
+            status = machines.wait_for_status(
+                lambda s: s["workers"] and (is_standby or s["is_current"])
+            )
         assert len(list(machines.operator.glob("exclusions/*"))) == 1
         (path,) = machines.operator.glob("exclusions/*")
-        path.write_text(path.read_text().replace(f'"{OPERATOR_CHECK}"', '"gross"'))
+        path.write_text(path.read_text().replace(f'"{OPERATOR_CHECK}"', f'"{check}"'))
         machines.operator = machines.operator.rename(tmp_path / "elsewhere")
         restore_deployment(machines, tmp_path / "backups/monday")
         assert "Repeated evictions: 1" in invoke_command("resume", machines.operator)
-        assert machines.get_status()["workers"][0]["evidence"]["check"] == "gross"
+        evidence = machines.get_status()["workers"][0]["evidence"]
+        # `unix_time` is that of the new record.
+        expected = {"check": check, "unix_time": evidence["unix_time"]}
+        assert evidence == status["workers"][0]["evidence"] | expected
 
 
 def test_ended_run_stays_ended_and_gets_the_evictions_of_its_successor(tmp_path):
