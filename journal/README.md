@@ -224,6 +224,7 @@ Superseded by [One state machine for workers](worker-states.md):
 - [The first step waited for invitations that nobody could use](start-count-includes-unusable-invitations.md)
 - [Unrecorded invitations let the first step begin with two workers](unrecorded-invitations-lowered-the-start-count.md)
 - [A deployment kept the start count of a local run](deployment-kept-a-local-start-count.md)
+- [A derived run kept the unsafe defaults of release 0.6.0](derived-run-kept-unsafe-defaults.md)
 - [Two colluders that moved into a stage were its quorum](moved-colluders-are-a-quorum.md)
 - [Colluders that returned during an attempt made a false majority](returning-members-are-a-majority.md)
 - [Two colluders that remained in a donor were its quorum](shrunken-donor-was-a-quorum.md)
@@ -625,6 +626,9 @@ Superseded by [Hash audits](hash-audits.md):
 - [The client stored invalid batches, and recorded valid ones repeatedly](client-invitations.md)
 - [A waiting `configure` undid an `init`](configure-undid-init.md)
 - [A copy of an abandoned phase could be started](copy-of-an-abandoned-phase-started.md)
+- [A waiting `start` started an abandoned phase](waiting-start-forked-an-abandoned-phase.md)
+- [A damaged pinned step blocked a restore](damaged-pin-blocked-a-restore.md)
+- [The summary of a restored local run calls an attacker honest](restored-summary-calls-an-attacker-honest.md)
 - [Four false messages, and a unit without a cache](five-misleading-messages.md)
 - [Interrupted commands could not be repeated](interrupted-commands.md)
 - [An ended run and an outdated copy issued invitations](invitations-of-an-outdated-directory.md)
