@@ -21,6 +21,7 @@ from stagewise.detection.worker_states import (
     get_state,
 )
 from stagewise.model.layout import create_layout
+from stagewise.protocol.eviction_text import describe_evidence
 from stagewise.protocol.records import AttemptId
 
 
@@ -155,3 +156,12 @@ def test_p4_attacker_that_stops_after_two_strikes_is_evicted():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an attacker sends the same")
 def test_p9_undetected_fault_of_five_attempts_does_not_evict():
     assert get_state(add_strikes_and_passes([0, 2, 4]), 5) is not State.EVICTED
+
+
+def test_evidence_lists_its_steps_in_ascending_order():
+    record = WorkerRecord()
+    for known_count, step in enumerate([1, 1, 0]):
+        number = 2 * known_count
+        origin = Origin(AttemptId(1, number, step), known_count)
+        record = apply_event(record, Strike(origin, "audit", "a test", number), number)
+    assert "steps 0 to 1," in describe_evidence(record.evidence)

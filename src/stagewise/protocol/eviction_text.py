@@ -32,9 +32,11 @@ def describe_evidence(evidence: Evidence) -> str:
         return f"Reason: {evidence.detail}"
     # In records without a time, `score` is not a count.
     score_name = "score" if evidence.unix_time is None else "strike count"
+    # With overlapped attempts, the last strike can be for an earlier step than the first.
+    min_step, max_step = sorted((evidence.first_step, evidence.last_step))
     return (
-        f"Statistics: check {evidence.check!r}, steps {evidence.first_step} to "
-        f"{evidence.last_step}, {score_name} {evidence.score:.3g} (over "
+        f"Statistics: check {evidence.check!r}, steps {min_step} to "
+        f"{max_step}, {score_name} {evidence.score:.3g} (over "
         f"{evidence.threshold:.3g} evicts); {evidence.detail}"
     )
 
