@@ -160,6 +160,7 @@ Superseded by [Hash audits](hash-audits.md):
 - [Worker and verifier could disagree on a gross upload](upload-test-differed-between-machines.md)
 - [A result that changed after its test evicted an honest worker](result-changed-after-its-test.md)
 - [A late upload that contradicted its digest got no strike](late-upload-with-a-true-digest.md)
+- [A late upload that is empty, or noise in several parts, gets no strike (open)](late-multipart-upload-gets-no-strike.md)
 - [An attacker gets no strike while a stage is diverged (not fixed)](no-strikes-during-a-divergence.md)
 - [Late and false evictions that remain](strikes-with-an-honest-twin.md)
 - [Three gaps around the last stage's early backward passes](early-backward-passes-and-rerouting.md)
@@ -266,6 +267,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [Links that change](changing-links.md)
 - [The interpreter lock limited a 7B verifier](interpreter-lock.md)
 - [Outages of all workers gave the fastest ones long backoffs](shared-outages-gave-long-backoffs.md)
+- [A silent outage stays in the delay sums (open)](silent-outage-stays-in-delay-sums.md)
 - [After an outage, all downloads of the weights ended together](downloads-ended-together.md)
 - [Refusals restarted a newcomer's download](refusals-restarted-a-download.md)
 - [A worker without BBR on a lossy link](striping.md)
@@ -690,8 +692,10 @@ Up to release 0.5.0:
 - [The status misled during stalls](status-misled-during-stalls.md)
 - [The time after a run's last step counted as a step time](finished-time-counted-as-a-step.md)
 - [`status` named a past cause, and omitted what it did not depend on](status-named-past-causes.md)
+- [A refusal's cause outlasts an outage of the workers (open)](refusal-cause-outlasts-an-outage.md)
 - [The dashboard kept a replaced leader's status, and mislabelled its charts](dashboard-kept-wrong-figures.md)
 - [A stall named the healthy backup](stall-named-the-healthy-backup.md)
+- [An eviction's evidence said "steps 1 to 0"](evidence-steps-in-descending-order.md)
 - [The status reported latency when a slow verifier's active workers changed](bottleneck-with-changing-workers.md)
 - [The bottleneck named the wrong machine](bottleneck-blamed-the-wrong-machine.md)
 

@@ -13,6 +13,7 @@ from stagewise.protocol.trusted import Prepare, StageReport
 from stagewise.storage.blobs import BlobStore
 from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness
+from tests.verifier.test_shared_outages import restart_workers_during_a_task
 from tests.verifier.test_worker_sessions import run_for_seconds, wait_forever
 
 
@@ -123,3 +124,22 @@ def test_slow_optimizer_in_the_first_step_is_no_stall(monkeypatch):
         harness.run_until(lambda: started)
         run_for_seconds(harness, 25)
         assert (harness.totals.step_count, harness.get_status().stalls) == (0, ())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal counts until a commit")
+def test_cause_of_a_refusal_ends_when_the_workers_return(monkeypatch):
+    reduce_gradients, reducing_stages = Stage.reduce_gradients, []
+
+    async def reduce_after_delay(stage, *arguments):
+        reducing_stages.append(stage)
+        await asyncio.sleep(3)
+        return await reduce_gradients(stage, *arguments)
+
+    with create_harness("local.workers_per_stage=3", "training.max_steps_in_flight=1") as harness:
+        harness.run_steps(2)
+        restart_workers_during_a_task(harness)
+        monkeypatch.setattr(Stage, "reduce_gradients", reduce_after_delay)
+        harness.run_until(lambda: reducing_stages)
+        run_for_seconds(harness, 2)
+        causes = [stall.cause for stall in harness.get_status().stalls]
+    assert not [cause for cause in causes if "worker" in cause or "members" in cause]

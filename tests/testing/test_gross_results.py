@@ -543,3 +543,36 @@ RELAYS_RELEASE_HAND_OFFS = pytest.mark.xfail(
 def test_p4_gross_upload_after_its_attempt_evicts(relay_count):
     attack = f"UndeliveredZeros,seconds={LATE_SECONDS}"
     assert run_late_upload(attack, f"local.relays_per_stage={relay_count}")
+
+
+class LateForgedUpload:
+    """Sends one late upload of `content`, "noise" or "empty", with that payload's own digest."""
+
+    reviewer, is_single_target = "honest", True
+
+    def __init__(self, content, seconds):
+        self.content, self.seconds, self.has_forged = content, seconds, False
+
+    def edit_weight_gradient(self, payloads, context):
+        if self.has_forged:
+            return payloads
+        self.has_forged = True
+        context.sleep(self.seconds)
+        size = len(payloads[0]) if self.content == "noise" else 0
+        return [random.Random(0).randbytes(size)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the test needs the whole upload")
+@pytest.mark.parametrize("content", ["noise", "empty"])
+def test_p4_late_empty_or_multipart_upload_gives_a_strike(content):
+    overrides = "training.microbatch_count=8", 'compression.weight_gradient="float32"'
+    with create_harness(*FOUR_WORKERS, *overrides) as harness:
+        for worker in harness.cluster.workers:
+            worker.link.profile = LinkProfile(1e6, 1e9, 0.2)
+        harness.run_steps(2)
+        keys = f"content={content},seconds={LATE_SECONDS},target=weight_gradient,stage=1"
+        spec = parse_attack_spec(f"{__name__}:LateForgedUpload,{keys}")
+        harness.cluster.list_workers(1)[0].start_attack(spec, {})
+        end_time = harness.virtual_seconds + LATE_SECONDS + 5
+        harness.run_until(lambda: harness.virtual_seconds > end_time)
+    assert any(harness.totals.strike_counts)

@@ -1,13 +1,17 @@
 """Backoffs after an outage of many workers. All times are virtual."""
 
+import asyncio
+
 import pytest
 
 from stagewise.detection import worker_states
 from stagewise.detection.quorum import compute_quorum
 from stagewise.detection.worker_states import Outcome
+from stagewise.protocol.base import Done
 from stagewise.protocol.worker import Forward
+from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.scheduling.outages import WINDOW_ATTEMPTS
-from stagewise.verifier.scheduling.timing import RequestKind
+from stagewise.verifier.scheduling.timing import RequestCost, RequestKind
 from tests.verifier.test_pool import OpenPool, wait_for_replies
 from tests.verifier.test_scheduling import create_harness
 from tests.verifier.test_worker_sessions import run_for_seconds
@@ -112,3 +116,32 @@ def test_silence_of_most_workers_is_an_outage(silent_count, expected):
     wait_for_replies(pool, RequestKind.TRANSFER, seconds=8)
     assert not pool.detector.get_record(0).is_verified
     assert list_backoff_lengths(pool, pool.active) == [expected] * silent_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the outage stays in the delay sums")
+def test_silent_outage_gives_no_backoff_through_the_delay_sum():
+    pool = create_pool(10, 10)
+    pool.flow_seconds = 2.0
+
+    def send_tasks(worker_ids, reply_seconds):
+        loop = asyncio.get_running_loop()
+        for link in map(pool.links.get, worker_ids):
+            link.connection.call.side_effect = [reply := loop.create_future()]
+            loop.call_later(reply_seconds, reply.set_result, Done())
+            link.send_request(Done(), Done, RequestCost(RequestKind.TRANSFER), has_deadline=True)
+
+    async def run_attempts():
+        timer = asyncio.create_task(pool.deadlines.enforce_deadlines())
+        send_tasks(range(5), 12)
+        await asyncio.sleep(6)
+        send_tasks([5, 6], 6)  # They take over the tasks, and nobody can replace them.
+        await asyncio.sleep(7)
+        for attempt in list(pool._attempts):
+            pool.end_attempt(attempt)
+        pool.begin_attempt()
+        send_tasks(range(10), 0.2)
+        await asyncio.sleep(1)
+        timer.cancel()
+
+    run_in_virtual_time(run_attempts())
+    assert list_backoff_lengths(pool, range(7)) == [4] * 7
