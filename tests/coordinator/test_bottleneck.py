@@ -2,11 +2,14 @@
 
 import asyncio
 import functools
+from types import SimpleNamespace
 
 import pytest
 
+from stagewise.coordinator.bottleneck import find_bottleneck
 from stagewise.coordinator.slowness import SlownessMonitor
 from stagewise.dashboard.metrics import render_metrics
+from stagewise.protocol.status import StageUsage
 from stagewise.testing.harness import workers
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.durability import StageStorage
@@ -15,6 +18,12 @@ from tests.verifier.test_worker_sessions import run_for_seconds
 
 SLOWEST_VERIFIER_LINK = LinkProfile(2e5, 1e9)
 """Most attempts are refused, because keepalives wait behind the payloads."""
+
+
+@pytest.mark.parametrize(("period_step_seconds", "expected"), [(0.8, 0.75), (0.0, 0.5), (60, 0.5)])
+def test_utilization_is_relative_to_the_measured_steps(period_step_seconds, expected):
+    stage = SimpleNamespace(usage=StageUsage({"worker_uplink": 0.6}, 0.0, 0.0, period_step_seconds))
+    assert find_bottleneck([stage], 1.2).utilization == pytest.approx(expected)
 
 
 def measure_bottleneck(worker_link=None, verifier_link=None):

@@ -3,6 +3,7 @@
 import statistics
 from collections.abc import Sequence
 
+from stagewise.coordinator.throughput import OUTAGE_RATIO
 from stagewise.protocol.status import Bottleneck, ResourceName, StageStatus
 
 MIN_LIMITING_UTILIZATION = 0.6
@@ -27,6 +28,9 @@ def find_bottleneck(stages: Sequence[StageStatus], step_seconds: float | None) -
         for index, usage in enumerate(usages)
         for resource, seconds in usage.busy_seconds.items()
     )
+    # Overlapped steps commit in bursts, so the work of a period matches only its own duration.
+    if 0 < usages[stage_index].step_seconds <= OUTAGE_RATIO * step_seconds:
+        step_seconds = usages[stage_index].step_seconds
     utilization = min(1.0, seconds / step_seconds)
     description = (
         f"{RESOURCE_DESCRIPTIONS[resource]} at stage {stage_index}, "

@@ -82,6 +82,8 @@ class StageUsage(msgspec.Struct, frozen=True):
     audit_traffic_fraction: float
     """Of the bytes to and from the workers."""
     audit_computation_fraction: float
+    step_seconds: float = 0.0
+    """The mean of the same steps, or 0 if it is unknown."""
 
 
 class Bottleneck(msgspec.Struct, frozen=True):

@@ -21,6 +21,7 @@ class UsageMeter:
         self.usage: StageUsage | None = None
         """Of the last complete period."""
         self._utilization_time: float | None = None
+        self._period_end_time: float | None = None
         self._start_period()
         self._start_step()
 
@@ -75,10 +76,12 @@ class UsageMeter:
             "optimizer": self._optimizer_seconds,
             "backup": self._backup_seconds,
         }
+        start_time, self._period_end_time = self._period_end_time, asyncio.get_running_loop().time()
         self.usage = StageUsage(
             {name: seconds / self._step_count for name, seconds in totals.items()},
             self._byte_counts[True] / max(1, self._byte_counts.total()),
             self._pass_counts[True] / max(1, self._pass_counts.total()),
+            0.0 if start_time is None else (self._period_end_time - start_time) / self._step_count,
         )
         self._start_period()
 
