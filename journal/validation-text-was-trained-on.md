@@ -15,3 +15,6 @@ The tests are `has_a_split_word` and `earlier_split_word`.
 **A regression of that change.** A fifth model tester showed that `TrainStation.txt` beside `TestCricket.txt` was refused, and that `tinystories-valid.txt` beside `TinyStories-train.txt` and `wiki_valid_no_train_overlap.txt` were read.
 Names were cut at every capital, and any later `train` hid a split's name. Now they are cut only before a split's name that no letter follows, and only a final `train` directly after the name hides it.
 The cost is that `web-dev-docs-train.jsonl` beside `web-train.jsonl` needs a pattern again. The tests are `titles_that_begin` and two cases of the first test.
+
+**Open.** A sixth model tester showed that `Train_station.txt` beside `Test_cricket.txt` is refused, which 0.6.0 accepted. Only the text before the split's name is compared.
+Comparing the rest too would accept `s-valid.txt` beside `s-train-00.txt.gz`, so the refusal stays: `titles_with_separators` is expected to fail.

@@ -21,6 +21,7 @@ from stagewise.data.token_files import open_token_file
 from stagewise.data.tokenizer import load_tokenizer
 from stagewise.deployment.configuration.run_file import load_config
 from stagewise.model.labels import DOCUMENT_START_FLAG, get_token_ids, mark_counted
+from stagewise.model.metadata import read_checkpoint_metadata, write_checkpoint_metadata
 from tests.data.corpora import (
     CHAT_TEMPLATE,
     create_config,
@@ -212,6 +213,40 @@ def test_each_declaration_gives_the_tokens_of_transformers(tmp_path, file_name, 
     for tokenizer in map(transformers.AutoTokenizer.from_pretrained, (original, export)):
         expected = tokenizer.apply_chat_template(json.loads(path.read_text())["messages"])
         assert tokens == expected["input_ids"] and 300 in tokens
+
+
+def test_copy_of_a_checkpoint_has_the_tokens_of_its_added_tokens_file(tmp_path):
+    write_chat_tokenizer(checkpoint := tmp_path / "checkpoint")
+    update_json(checkpoint / "config.json", {"model_type": "llama"})
+    update_json(checkpoint / "added_tokens.json", {"<think>": 300})
+    write_checkpoint_metadata(tmp_path / "copy", read_checkpoint_metadata(str(checkpoint)))
+    assert load_tokenizer(str(tmp_path / "copy")).added_tokens.get(300) == "<think>"
+
+
+@pytest.mark.parametrize(
+    "omitted_name",
+    [
+        None,
+        pytest.param(
+            "added_tokens.json",
+            id="copy_of_an_earlier_release",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="IDs were not stored"
+            ),
+        ),
+    ],
+)
+def test_export_keeps_the_ids_of_listed_special_tokens(tmp_path, omitted_name):
+    write_chat_tokenizer(checkpoint := tmp_path / "checkpoint")
+    update_json(checkpoint / "config.json", {"model_type": "llama"})
+    update_json(checkpoint / "added_tokens.json", {"<think>": 300, "<tool>": 301})
+    update_json(checkpoint / "tokenizer_config.json", {"additional_special_tokens": ["<tool>"]})
+    files = read_checkpoint_metadata(str(checkpoint))
+    files.pop(omitted_name, None)
+    write_checkpoint_metadata(copy := tmp_path / "copy", files)
+    write_checkpoint_metadata(tmp_path / "export", load_tokenizer(str(copy)).get_files())
+    tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path / "export")
+    assert tokenizer.convert_tokens_to_ids("<tool>") == 301
 
 
 THINK_DECLARATION = {"added_tokens_decoder": {300: {"content": "<think>", "special": False}}}

@@ -52,3 +52,9 @@ def test_training_file_with_an_earlier_split_word_is_accepted(tmp_path, check):
 def test_titles_that_begin_with_a_split_word_are_accepted(tmp_path, check):
     names = "TrainStation", "TestCricket", "TrainingGuide", "DevOps"
     check(str(tmp_path), [tmp_path / f"{name}.txt" for name in names])
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="only the prefixes are compared")
+def test_titles_with_separators_are_accepted(tmp_path):
+    files = [tmp_path / name for name in ("Train_station.txt", "Test_cricket.txt", "River.txt")]
+    check_evaluation_data(str(tmp_path), files)

@@ -20,6 +20,7 @@ from stagewise.data.checks import (
 from stagewise.data.evaluation import read_evaluation_samples
 from stagewise.data.sampler import Sampler
 from stagewise.data.sources import load_text_tokenizer
+from stagewise.data.tokenizer import load_tokenizer
 from stagewise.deployment.committed_model import _parses_special_tokens, open_committed_model
 from stagewise.deployment.phases.lineage import Lineage, store_lineage
 from stagewise.deployment.run_directory import RunDirectory
@@ -214,6 +215,27 @@ def test_evaluate_has_declared_tokens_only_if_the_data_had_one(root, is_trained)
         model._trained = [replace(model._data, added_token_hashes=hashes, chat_template_hashes=())]
         samples = get_token_ids(model.read_corpus_samples(str(root / "text.jsonl"), 9))
     assert (samples == 300).any() == is_trained
+
+
+@pytest.mark.parametrize("is_explicit", [False, True])
+@pytest.mark.parametrize(
+    ("declared_count", "is_release_0_6_0", "expected_size"),
+    [(1, False, 302), (1, True, 301), (ROW_COUNT - 300, False, 301)],
+)
+def test_export_omits_declared_tokens_that_the_model_cannot_have_learned(
+    root, is_explicit, declared_count, is_release_0_6_0, expected_size
+):
+    declared = {f"<pad{index}>": 301 + index for index in range(declared_count)}
+    (root / "tokenizer/added_tokens.json").write_text(json.dumps(declared))
+    for file in root.glob("data/*.meta.json") if is_release_0_6_0 else ():
+        metadata = json.loads(file.read_text())
+        del metadata["vocabulary_size"]
+        file.write_text(json.dumps(metadata))
+    with open_committed_model(RunDirectory(root / "run")) as model:
+        model.config = replace(model.config, model=replace(model.config.model, checkpoint=None))
+        tokenizer = load_tokenizer(str(root / "tokenizer")) if is_explicit else None
+        model.export(root / "model", tokenizer=tokenizer)
+    assert len(transformers.AutoTokenizer.from_pretrained(root / "model")) == expected_size
 
 
 def test_ledger_identifies_the_tokenizer_after_the_token_files_have_moved(root, caplog):

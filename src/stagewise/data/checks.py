@@ -187,6 +187,15 @@ def has_conversations(config: RunConfig) -> bool:
     return any(item.counted_token_count for item in _read_all_metadata(config))
 
 
+def predates_declared_tokens(config: RunConfig) -> bool:
+    """Returns whether the run began without a checkpoint, on token files of a release up to 0.6.0.
+
+    These releases read only `tokenizer.json`, and recorded no `vocabulary_size`.
+    """
+    sizes = {item.vocabulary_size for item in _read_all_metadata(config)}
+    return config.model.checkpoint is None and sizes == {0}
+
+
 def find_missing_token(trained: Sequence[DataVersion], tokenizer: Tokenizer) -> int | None:
     """Returns the ID of an added token of the training data that `tokenizer` lacks."""
     token_ids = {key for version in trained for key, _ in version.added_token_hashes}

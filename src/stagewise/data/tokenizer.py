@@ -23,7 +23,11 @@ from stagewise.data.documents import Fragment
 from stagewise.data.errors import DataError
 from stagewise.files import replace_file
 from stagewise.model.errors import HubUnreachableError
-from stagewise.model.metadata import CHAT_TEMPLATE_PATTERN, find_metadata_file
+from stagewise.model.metadata import (
+    ADDED_TOKENS_FILE_NAME,
+    CHAT_TEMPLATE_PATTERN,
+    find_metadata_file,
+)
 from stagewise.model.repository import find_model_file, read_model_json
 
 BYTES_NAME = "bytes"
@@ -35,7 +39,6 @@ COMPANION_FILE_NAMES = (
     "generation_config.json",
 )
 OVERRIDING_KEYS = ("auto_map", "add_bos_token", "add_eos_token", "add_prefix_space", "from_slow")
-ADDED_TOKENS_FILE_NAME = "added_tokens.json"
 DECODER_KEY = "added_tokens_decoder"
 END_TOKEN_KEY = "stagewise_end_token_id"
 """In an export's `tokenizer_config.json`, if `eos_token` is not the end token of the run's text."""

@@ -27,6 +27,7 @@ from stagewise.data.checks import (
     find_run_tokenizer,
     find_text_end_token,
     match_data_tokenizer,
+    predates_declared_tokens,
 )
 from stagewise.data.errors import DataError, NoHeldOutDataError
 from stagewise.data.evaluation import read_evaluation_samples
@@ -193,6 +194,8 @@ class CommittedModel:
         initialized. It may have the rotary keys, and a larger `vocabulary_size`.
         """
         model = apply_shape_changes(self.config.model, shape_changes or {})
+        if tokenizer is not None and shape_changes is None:
+            tokenizer = self._omit_untrained_tokens(tokenizer)
         if tokenizer is not None and tokenizer.vocabulary_size > model.vocabulary_size:
             raise DeploymentError(
                 f"the tokenizer {tokenizer.name} has {tokenizer.vocabulary_size} tokens, but "
@@ -240,6 +243,15 @@ class CommittedModel:
             extra_files={**files, PROVENANCE_FILE_NAME: json.dumps(provenance, indent=2).encode()},
         )
 
+    def _omit_untrained_tokens(self, tokenizer: Tokenizer) -> Tokenizer:
+        """Omits the tokens outside `tokenizer.json` if the model cannot have learned them."""
+        is_oversized = tokenizer.vocabulary_size > self.config.model.vocabulary_size
+        if not (is_oversized or predates_declared_tokens(self.config)):
+            return tokenizer
+        versions = [*self._trained, *filter(None, [self._data])]
+        trained_ids = {key for item in versions for key, _ in item.added_token_hashes}
+        return omit_declared_tokens(tokenizer, trained_ids)
+
     def _check_completeness(self, tokenizer: Tokenizer, is_explicit: bool) -> None:
         """The operator may choose another chat template, or omit the tokens of earlier data."""
         if (part := describe_missing_part(self.config, self._trained, tokenizer)) is None:
@@ -254,7 +266,7 @@ class CommittedModel:
     def _find_tokenizer(self) -> Tokenizer | None:
         try:
             if tokenizer := find_run_tokenizer(self.config, self._text_token_files, self._trained):
-                return tokenizer
+                return self._omit_untrained_tokens(tokenizer)
             cause = "the token files do not name one"
         except (CheckpointError, DataError) as error:
             cause = str(error)

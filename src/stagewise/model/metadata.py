@@ -13,12 +13,14 @@ from stagewise.files import replace_file
 from stagewise.model.errors import CheckpointError, HubUnreachableError
 from stagewise.model.repository import CONFIG_FILE_NAME, find_model_file
 
+ADDED_TOKENS_FILE_NAME = "added_tokens.json"
 METADATA_FILE_NAMES = (
     CONFIG_FILE_NAME,
     "generation_config.json",
     "tokenizer.json",
     "tokenizer_config.json",
     "special_tokens_map.json",
+    ADDED_TOKENS_FILE_NAME,
     "chat_template.jinja",
 )
 CHAT_TEMPLATE_PATTERN = "additional_chat_templates/*.jinja"
