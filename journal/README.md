@@ -381,6 +381,8 @@ Superseded by [Muon with one rational function](rational-muon.md):
 - [Labels counted as copies, and copies as labels](labels-and-copied-replies.md)
 - [`evaluate --data` had the end token and the mask of a later revision](evaluate-had-the-settings-of-a-later-revision.md)
 - [Tokens that only `tokenizer_config.json` declares were trained as text](declared-tokens-were-trained-as-text.md)
+- [A run's copy of its checkpoint lacked `added_tokens.json`](checkpoint-copy-lacked-added-tokens.md)
+- [The export of a run of 0.6.0 had a token beyond its vocabulary](export-had-untrained-declared-tokens.md)
 - [The check of an index was skipped after an upgrade, and needed much memory](index-check-was-skipped-and-large.md)
 - [A shortened conversation lost its system message](shortened-conversation-lost-its-system-message.md)
 - [An interrupted `prepare-data --overwrite` left no token file](interrupted-overwrite-left-no-token-file.md)
