@@ -36,7 +36,6 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Ledger, restores and settings
 
-- By the code, `--abandon-phase` can miss a start [that left no marker](waiting-start-forked-an-abandoned-phase.md), while that phase answers with no epoch.
 - A standby's event log can keep a gap while the run is paused.
 - With etcd's replies delayed by 2.6 s, `status` once said `stalled` in most samples while steps committed, and kept the earlier step time for a minute.
 - An added verifier may not make waiting settings fit, because the placement uses the settings in force.

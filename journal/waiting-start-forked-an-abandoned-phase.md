@@ -18,6 +18,6 @@
 **Cost.** Each command can wait for the other's request. If the phase has its own addresses, each try also reads the ended run's ledger, for up to 5 s.
 
 **Not covered**, by the code: a coordinator accepts the request, but its reply is lost or `start` is killed before the marker, or the marker is in a copy of the phase's directory.
-`--abandon-phase` then notices the start only if that phase answers with an epoch.
+`--abandon-phase` then noticed the start only if that phase answered with an epoch, until [a later fix](abandonment-missed-a-start-from-a-copy.md).
 
 **Test.** `test_waiting_start_refuses_a_phase_that_is_abandoned_between_its_requests`.

@@ -14,6 +14,7 @@ from stagewise.deployment.phases import derived_run, succession
 from stagewise.deployment.phases.predecessor import Predecessor, read_inheritance
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import lock_directory
+from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.inheritance import MAX_INHERITANCE_BYTES
 from tests.cluster import invoke_command, run_command
 from tests.deployment.machines import Machines, wait_until
@@ -160,6 +161,38 @@ def test_waiting_start_refuses_a_phase_that_is_abandoned_between_its_requests(
         with pytest.raises(DeploymentError, match="lacks the workers"):
             control.start_run(second)
     assert read_inheritance(RunDirectory(tmp_path / "third"))
+
+
+def test_phase_that_a_copy_has_started_is_not_abandoned_before_its_first_epoch(
+    tmp_path, monkeypatch
+):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.start_worker("worker", machines.create_invitation())
+        machines.wait_for_more_steps(1)
+        machines.pause_run()
+        coordinator, verifier = reserve_addresses([], 2, machines)
+        options = f"--coordinator={coordinator}", f"--verifier={verifier}"
+        invoke_command(*create_command(machines, "second"), *options)
+        second = RunDirectory(tmp_path / "second")
+        copy = RunDirectory(shutil.copytree(second.path, tmp_path / "copy"))
+        machines.replace_disk("coordinator-second", second.get_bundle("coordinator-0").path)
+        machines.start_nodes("coordinator-second")
+        monkeypatch.setattr(control, "FIRST_EPOCH_TIMEOUT_SECONDS", 0)
+        run_id = second.load_authority().run_id
+        command = *create_command(machines, "third"), "--abandon-phase", run_id
+
+        with monkeypatch.context() as patch, pytest.raises(SystemExit):
+            patch.setattr(control, "store_start_marker", fail_like_a_kill, raising=False)
+            patch.setattr(control, "replace_file", fail_like_a_kill)
+            control.start_run(copy)
+        assert "second as --workers-from" in invoke_command(*command, expected_status=1)
+
+        assert not control.start_run(copy)
+        machines.kill_nodes("coordinator-second")
+        assert "second as --workers-from" in invoke_command(*command, expected_status=1)
+        shutil.rmtree(second.path)
+        assert "phase as --workers-from" in invoke_command(*command, expected_status=1)
 
 
 def test_verifiers_keep_their_names_and_no_phase_has_outdated_settings(machines, monkeypatch):

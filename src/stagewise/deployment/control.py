@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from pathlib import Path
 from typing import cast
 
 import msgspec
@@ -20,6 +21,7 @@ from stagewise.deployment.phases.predecessor import (
     read_inheritance,
     read_predecessor,
 )
+from stagewise.deployment.phases.successor import store_start_marker
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.files import replace_file
 from stagewise.protocol.base import Done, Message, RequestError
@@ -207,10 +209,12 @@ def start_run(run_directory: RunDirectory, allows_outdated: bool = False) -> boo
     deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
     while True:
         try:
-            with lock_succession(read_predecessor(run_directory)):
+            with lock_succession(predecessor := read_predecessor(run_directory)):
                 # `--abandon-phase` can succeed between two requests.
                 request = StartRun(run_id, read_inheritance(run_directory, allows_outdated))
                 call_leader(run_directory, request, Done, config=config)
+                if predecessor:  # `--abandon-phase` does not know the copies of `run_directory`.
+                    store_start_marker(RunDirectory(Path(predecessor.directory)), run_id)
                 replace_file(run_directory.new_run_marker, PENDING_START)
             break
         except NoLeaderError as error:

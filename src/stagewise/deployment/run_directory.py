@@ -8,6 +8,7 @@
     predecessor.json    `init --keep-workers` only: the workers with which the run starts
     derivation.json     `init --from-run` only: its arguments, for a repetition
     successor.json      present once `init --keep-workers` has ended this run
+    started-RUN_ID      present once `start` has started the next phase RUN_ID
     invitations/        the IDs of the invitations that each `invite` created
     exclusions/         the bans that `evict`, `revoke` and `status` have seen, for a restored run
     ledger-position.json  `init` only: the last position of the ledger that a command has seen

@@ -21,6 +21,7 @@ from stagewise.deployment.access.provisioning import provision_bundles
 from stagewise.deployment.control import (
     REQUEST_TIMEOUT_SECONDS,
     START_RETRY_SECONDS,
+    STATUS_TIMEOUT_SECONDS,
     NoLeaderError,
     call_leader,
     detect_start,
@@ -34,6 +35,7 @@ from stagewise.deployment.phases.predecessor import Predecessor, read_predecesso
 from stagewise.deployment.phases.successor import (
     Successor,
     find_successor,
+    has_start_marker,
     read_source_identity,
     read_successor,
     store_successor,
@@ -222,11 +224,12 @@ def _check_successor(
     if (stored := read_successor(source)) and stored.run_id != run_id:
         candidate = RunDirectory(Path(stored.directory))
         if candidate.list_credential_names() and candidate.load_authority().run_id == stored.run_id:
-            is_started = detect_start(candidate)
+            is_started = detect_start(candidate) or _has_genesis(candidate)
             if is_started or stored.run_id == other_id:  # A started phase outranks every record.
                 other_id, directory = stored.run_id, candidate
     if other_id == run_id:
         return None
+    is_started = is_started or has_start_marker(source, other_id)
     if is_started or other_id != abandonment.run_id:
         alternative = "" if is_started else f" If it never started, add --abandon-phase {other_id}."
         raise DeploymentError(
@@ -242,6 +245,14 @@ def _check_successor(
             "every directory of that phase and add --abandon-from-copy."
         )
     return directory
+
+
+def _has_genesis(run_directory: RunDirectory) -> bool:
+    """A `start` that was killed, or that lost its reply, has left no marker."""
+    with contextlib.suppress(NoLeaderError):
+        status = call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
+        return status.ledger_length > 0
+    return False
 
 
 def _check_inheritance_size(source: RunDirectory) -> None:

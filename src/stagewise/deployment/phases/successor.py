@@ -9,12 +9,13 @@ import msgspec
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.launch_identity import read_file_identity
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
-from stagewise.files import write_json
+from stagewise.files import replace_file, write_json
 from stagewise.protocol.records import Succession
 from stagewise.storage.errors import RunEndedError
 from stagewise.storage.ledger_contents import LedgerContents
 
 FILE_NAME = "successor.json"
+START_MARKER_PREFIX = "started-"
 
 
 class Successor(msgspec.Struct, frozen=True):
@@ -53,6 +54,17 @@ def read_successor(run_directory: RunDirectory) -> Successor | None:
         return None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise DeploymentError(f"{path} is damaged: {error}") from None
+
+
+def store_start_marker(run_directory: RunDirectory, run_id: str) -> None:
+    """Record that a coordinator of the next phase `run_id` has accepted `stagewise start`."""
+    with contextlib.suppress(OSError):  # The directory may be a read-only archive.
+        if run_directory.list_credential_names():
+            replace_file(run_directory.path / f"{START_MARKER_PREFIX}{run_id}", b"")
+
+
+def has_start_marker(run_directory: RunDirectory, run_id: str) -> bool:
+    return (run_directory.path / f"{START_MARKER_PREFIX}{run_id}").exists()
 
 
 def select_latest(sources: Iterable[Source | None]) -> Source | None:
