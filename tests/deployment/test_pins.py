@@ -1,7 +1,9 @@
 """`stagewise checkpoint`, on real processes."""
 
+import errno
 import json
 import shutil
+import sys
 
 import pytest
 
@@ -79,7 +81,7 @@ def test_pin_outlasts_retention_rollback_lost_machines_and_a_restore(tmp_path):
         wait_until(lambda: not any(tmp_path.glob(f"verifier-*/nodes/*/blobs/{blob_id}")))
 
 
-def test_stopped_local_run_is_pinned_and_a_lost_pin_blocks_no_backup(tmp_path, caplog):
+def test_stopped_local_run_is_pinned_and_a_lost_pin_blocks_no_backup(tmp_path, caplog, monkeypatch):
     run, backup, copy = tmp_path / "run", tmp_path / "backup", tmp_path / "copy"
     with start_cluster(run, overrides=RETENTION, stage_count=2, steps=3) as cluster:
         cluster.wait_until_finished()
@@ -109,6 +111,22 @@ def test_stopped_local_run_is_pinned_and_a_lost_pin_blocks_no_backup(tmp_path, c
     assert export_weights(copy, tmp_path / "model", 14) == export_weights(
         run, tmp_path / "model", 14
     )
+    if sys.platform == "linux":
+        blob_path = backup / "blobs" / state.get_pinned_blobs()[0][-1]
+
+        def fail_pin_write(source, destination, copyfile=shutil.copyfile, **options):
+            if source == blob_path:
+                raise OSError(errno.EIO, "the destination has failed")
+            return copyfile(source, destination, **options)
+
+        command = "restore", backup, tmp_path / "copy-after-eio", "--allow-outdated"
+        with monkeypatch.context() as patch:
+            patch.setattr(shutil, "copyfile", fail_pin_write)
+            assert "destination has failed" in invoke_command(*command, expected_status=1)
+        blob_path.unlink()
+        blob_path.symlink_to("/proc/self/mem")  # A read at offset 0 fails with EIO.
+        assert "omits the damaged pinned step 0" in invoke_command(*command)
+        assert f"cannot read {blob_path}" in caplog.text
     (backup / "blobs" / state.get_current_blobs(0)[0]).write_bytes(b"damaged")
     output = invoke_command(
         "restore", backup, tmp_path / "third-copy", "--allow-outdated", expected_status=1

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import logging
 import shutil
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -17,6 +19,10 @@ from stagewise.storage.blobs import BlobStore
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.transport.peers import Peers
 from stagewise.transport.system import create_host
+
+logger = logging.getLogger(__name__)
+
+READ_CHUNK_BYTES = 1 << 20
 
 
 async def transfer_blobs(
@@ -75,9 +81,25 @@ def suspend_verifier_collection(run_directory: RunDirectory) -> str:
 def _copy_durably(directory: Location, name: str, destination: Path) -> None:
     create_directory(destination.parent)
     if isinstance(directory, Path):
-        shutil.copyfile(directory / name, destination)
+        try:
+            shutil.copyfile(directory / name, destination)
+        except OSError as error:
+            # `error` can also be of `destination`, which is no damage to the blob.
+            if error.errno != errno.EIO or _is_readable(directory / name):
+                raise
+            destination.unlink(missing_ok=True)
+            logger.warning("Warning: cannot read %s (%s).", directory / name, error.strerror)
+            raise BlobUnavailableError(f"cannot read {directory / name}") from error
     elif not directory.download_file(name, destination):
         raise FileNotFoundError(f"{directory}/{name}")
     with destination.open("rb+") as file:
         sync_descriptor(file.fileno())
     sync_directory(destination.parent)
+
+
+def _is_readable(path: Path) -> bool:
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        while file.read(READ_CHUNK_BYTES):
+            pass
+        return True
+    return False
