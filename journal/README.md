@@ -635,6 +635,8 @@ Superseded by [Hash audits](hash-audits.md):
 - [A copy of an abandoned phase could be started](copy-of-an-abandoned-phase-started.md)
 - [A waiting `start` started an abandoned phase](waiting-start-forked-an-abandoned-phase.md)
 - [A damaged pinned step blocked a restore](damaged-pin-blocked-a-restore.md)
+- [`--abandon-phase` missed a start from a copy](abandonment-missed-a-start-from-a-copy.md)
+- [A read error in a pinned step blocked a restore](read-error-in-a-pin-blocked-a-restore.md)
 - [The summary of a restored local run calls an attacker honest](restored-summary-calls-an-attacker-honest.md)
 - [Four false messages, and a unit without a cache](five-misleading-messages.md)
 - [Interrupted commands could not be repeated](interrupted-commands.md)
