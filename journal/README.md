@@ -260,6 +260,7 @@ Superseded by [Who votes while volunteers come and go](voters.md):
 - [Stalls of the faster system at scale](stalls-at-scale.md)
 - [The first attempt replaced most workers of a large stage](delay-limit-before-the-first-flow.md)
 - [`status` divided one period's work by another period's step time](utilization-of-another-period.md)
+- [One oversized token made the export renumber the pretrained ones](export-renumbered-pretrained-tokens.md)
 - [Final checks of release 0.7.0](final-checks-of-0.7.0.md)
 - [A busy verifier accepted three sockets a second](accept-queue-collapsed.md)
 - [An early upload began for a worker that had failed](early-upload-of-a-lost-worker.md)

@@ -20,7 +20,7 @@ The verifier thus needs no setting for its link, a slow or silent downloader lea
 | To the fifth commit, first outage | 181 | 158 |
 | From the launch to the first commit | 149 | 138 |
 
-The start gains little, because it waits for more than a quorum. The run with 128 workers a stage was not repeated.
+The start gains little, because it waits for more than a quorum. [With 128 workers a stage](final-checks-of-0.7.0.md#128-workers-a-stage), the next attempt opened sooner, but committed no sooner.
 
 ## Options
 

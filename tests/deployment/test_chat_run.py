@@ -238,6 +238,26 @@ def test_export_omits_declared_tokens_that_the_model_cannot_have_learned(
     assert len(transformers.AutoTokenizer.from_pretrained(root / "model")) == expected_size
 
 
+def test_export_keeps_declared_tokens_with_pretrained_rows(root):
+    declared = {f"<pad{index}>": 301 + index for index in range(ROW_COUNT - 300)}
+    (root / "tokenizer/added_tokens.json").write_text(json.dumps(declared))
+    with open_committed_model(RunDirectory(root / "run")) as model:
+        assert model.config.model.checkpoint is not None
+        tokenizer = model._omit_untrained_tokens(load_tokenizer(str(root / "tokenizer")))
+    assert tokenizer.added_tokens.get(301) == "<pad0>"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the export copies that key")
+def test_export_has_no_configured_token_beyond_the_vocabulary(root):
+    path = root / "tokenizer/tokenizer_config.json"
+    declared = {index: {"content": f"<pad{index}>"} for index in range(301, ROW_COUNT + 1)}
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"added_tokens_decoder": declared}))
+    with open_committed_model(RunDirectory(root / "run")) as model:
+        model.config = replace(model.config, model=replace(model.config.model, checkpoint=None))
+        model.export(root / "model")
+    assert len(transformers.AutoTokenizer.from_pretrained(root / "model")) <= ROW_COUNT
+
+
 def test_ledger_identifies_the_tokenizer_after_the_token_files_have_moved(root, caplog):
     shutil.rmtree(root / "data")
     command = "export", root / "run", "-o", root / "model"

@@ -1,5 +1,6 @@
 """`init --keep-workers` beside training, other commands and interruptions."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -10,7 +11,7 @@ import pytest
 from stagewise.deployment import control
 from stagewise.deployment.access import provisioning
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.phases import derived_run, succession
+from stagewise.deployment.phases import derived_run, succession, successor
 from stagewise.deployment.phases.predecessor import Predecessor, read_inheritance
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import lock_directory
@@ -193,6 +194,19 @@ def test_phase_that_a_copy_has_started_is_not_abandoned_before_its_first_epoch(
         assert "second as --workers-from" in invoke_command(*command, expected_status=1)
         shutil.rmtree(second.path)
         assert "phase as --workers-from" in invoke_command(*command, expected_status=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an archive must allow a start")
+def test_start_beside_a_read_only_predecessor_is_recorded_or_refused(tmp_path, monkeypatch):
+    def fail_write(*_):
+        raise PermissionError
+
+    predecessor = RunDirectory(tmp_path)
+    monkeypatch.setattr(RunDirectory, "list_credential_names", lambda _: ["operator"])
+    monkeypatch.setattr(successor, "replace_file", fail_write)
+    with contextlib.suppress(DeploymentError):
+        successor.store_start_marker(predecessor, "second")
+        assert successor.has_start_marker(predecessor, "second")
 
 
 def test_verifiers_keep_their_names_and_no_phase_has_outdated_settings(machines, monkeypatch):

@@ -245,11 +245,14 @@ class CommittedModel:
 
     def _omit_untrained_tokens(self, tokenizer: Tokenizer) -> Tokenizer:
         """Omits the tokens outside `tokenizer.json` if the model cannot have learned them."""
-        is_oversized = tokenizer.vocabulary_size > self.config.model.vocabulary_size
+        model = self.config.model
+        is_oversized = tokenizer.vocabulary_size > model.vocabulary_size
         if not (is_oversized or predates_declared_tokens(self.config)):
             return tokenizer
         versions = [*self._trained, *filter(None, [self._data])]
         trained_ids = {key for item in versions for key, _ in item.added_token_hashes}
+        if model.checkpoint is not None:  # Each of its rows may be pretrained.
+            trained_ids.update(range(model.vocabulary_size))
         return omit_declared_tokens(tokenizer, trained_ids)
 
     def _check_completeness(self, tokenizer: Tokenizer, is_explicit: bool) -> None:
