@@ -7,4 +7,6 @@ One stage gave up on 77 workers within 30 s, and the repetition of their work to
 
 **Fix.** The sum has no limit until a flow has been measured. Each request keeps its deadline, so an attacker gains only delays within the deadlines of one attempt.
 
+**Result.** In [one run](final-checks-of-0.7.0.md#128-workers-a-stage), the first attempt took about 120 s.
+
 **Test.** `test_sum_of_delays_is_limited_only_by_a_measured_flow`.

@@ -27,7 +27,7 @@ A case with 16 stages takes several CPU-minutes, and one of `damage/*` 22, so 45
 
 ### Simulator
 
-A seed now takes about 8 CPU-seconds, so 10,000 did not fit beside the other checks. About 1,750 seeds from 110,000 on passed at `b73ae6f9`. Two of about 4,000 from 120,000 on failed at `390e8680`:
+A seed now takes about 8 CPU-seconds, so 10,000 did not fit beside the other checks. About 1,750 seeds from 110,000 on passed at `b73ae6f9`. Two of about 4,650 from 120,000 on failed at `390e8680`:
 
 | Seed | Failure | Cause |
 |---|---|---|
@@ -63,3 +63,6 @@ After the outages of all workers, 16, 16 and 5 were in backoff, against 183, 240
 
 At `390e8680`, the next attempt opened 216 s after all workers were killed, against about 385 s before the [ordered downloads](downloads-ended-together.md). The next commit still took 459 s, against 445 s.
 That attempt had 25 contributors a stage instead of 69, ran beside the remaining downloads, and met 18 attackers. We did not separate these causes.
+
+At `736cac8c`, with [no limit on the delays before the first flow](delay-limit-before-the-first-flow.md), the first attempt committed after about 120 s, against 335 s and over 451 s. The second step took 74 s.
+Until then, stage 0's machine logged 14 late workers, and 2 of them for their sum of delays, against 77. That is one run, on other virtual machines, and it ended after those two steps.
